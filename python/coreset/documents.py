@@ -194,6 +194,7 @@ class JobResult(TypedDict):
     seeding: dict[str, int]
     accuracy: dict[str, Any]
     reuse: dict[str, int]
+    plan: dict[str, Any] | None
     solver: dict[str, Any]
 
 

@@ -12,24 +12,35 @@
 
 namespace coreset {
 
+namespace {
+
+Anchors copy_anchors(const RegionSample& sample) {
+  return {sample.anchors, {sample.reservoir.anchor_labels, sample.reservoir.anchor_costs}};
+}
+
+}  // namespace
+
 struct AnchorState {
   std::optional<AnchoredReservoir> anchored;
 };
 
-AnchoredReservoir::AnchoredReservoir(Reservoir& sample, const proto::CellFactors& cell_factors,
-                                     const proto::EncodedAnchors& centers, const JobPlan& plan)
-    : reservoir(sample),
-      encoded_centers(centers),
-      initial_centers(decode_anchors(encoded_centers, plan.dimension)),
-      tracker(sample.points),
-      anchors(initial_centers.get_row_count() == 0
-                  ? compute_cold_anchors(sample, tracker)
-                  : compute_warm_anchors(sample, tracker, initial_centers, plan.error_budget)),
-      selector(sample,
-               {std::from_range,
-                std::exchange(sample.weights, Buffer<double>(std::from_range, rescale_weights(sample, cell_factors)))},
-               anchors) {
-  sample.anchor_labels = anchors.assignment.labels;
+AnchoredReservoir::AnchoredReservoir(RegionSample& region_sample, const proto::CellFactors& cell_factors,
+                                     const proto::EncodedAnchors& centers)
+    : sample(region_sample),
+      reservoir(sample.reservoir),
+      initial_centers(decode_anchors(centers, sample.anchors.get_dimension())),
+      anchors(copy_anchors(sample)),
+      selector(
+          reservoir,
+          {std::from_range, std::exchange(region_sample.reservoir.weights,
+                                          Buffer<double>(std::from_range, rescale_weights(reservoir, cell_factors)))},
+          anchors) {}
+
+proto::CoresetOutcome forecast_coreset(const RegionSample& sample, const proto::RegionHeader& header) {
+  if (sample.reservoir.weights.empty()) return {};
+  const Anchors anchors = copy_anchors(sample);
+  return CoresetSelector(sample.reservoir, {std::from_range, sample.reservoir.weights}, anchors)
+      .forecast_outcome(header);
 }
 
 AnchoredReservoir& get_anchored_reservoir(StepContext& context) {
@@ -38,9 +49,9 @@ AnchoredReservoir& get_anchored_reservoir(StepContext& context) {
   const auto& centers = entry != nullptr ? entry->initial_centers() : proto::EncodedAnchors::default_instance();
   const auto state = context.states.anchors.lock();
   if (state->anchored) return *state->anchored;
-  Reservoir& reservoir = collect_sample(context).reservoir;
-  check_argument(!reservoir.weights.empty(), "cannot compute anchors: the reservoir has row_count=0");
-  return state->anchored.emplace(reservoir, cell_factors, centers, context.get_sites().get_plan());
+  RegionSample& sample = collect_sample(context);
+  check_argument(!sample.reservoir.weights.empty(), "cannot use anchors: the reservoir has row_count=0");
+  return state->anchored.emplace(sample, cell_factors, centers);
 }
 
 std::string handle_anchors(StepContext& context) {

@@ -1,25 +1,28 @@
 #pragma once
 
 #include "algorithm/coreset/coreset_selection.h"
+#include "algorithm/sampling/reservoir_collector.h"
 #include "relay/step_context.h"
 
 namespace coreset {
 
-// A region's reservoir after the anchor step.
+// A region's reservoir with the job's cell factors.
 struct AnchoredReservoir {
-  // Rescales the weights of `sample`. It and `centers` must outlive the object.
-  AnchoredReservoir(Reservoir& sample, const proto::CellFactors& cell_factors, const proto::EncodedAnchors& centers,
-                    const JobPlan& plan);
+  // Rescales the weights of `region_sample`, which must outlive the object.
+  AnchoredReservoir(RegionSample& region_sample, const proto::CellFactors& cell_factors,
+                    const proto::EncodedAnchors& centers);
 
+  const RegionSample& sample;
   const Reservoir& reservoir;
-  const proto::EncodedAnchors& encoded_centers;
-  Matrix initial_centers;
-  NearestCenterTracker tracker;
+  Matrix initial_centers;  // Of this job.
   Anchors anchors;
   CoresetSelector selector;
 };
 
-// Computes the anchors on first use. The result lives as long as `context.states`.
+// Builds the reservoir on first use. The result lives as long as `context.states`.
 [[nodiscard]] AnchoredReservoir& get_anchored_reservoir(StepContext& context);
+
+// Returns what the coreset plan of `header` would select from `sample`, before any cell factors.
+[[nodiscard]] proto::CoresetOutcome forecast_coreset(const RegionSample& sample, const proto::RegionHeader& header);
 
 }  // namespace coreset

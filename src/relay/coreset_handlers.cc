@@ -29,7 +29,7 @@ std::shared_ptr<const RegionCoreset> fetch_coreset(StepContext& context) {
 
 std::string handle_header(StepContext& context) {
   proto::RegionHeader header = fetch_coreset(context)->get_codec().get_header();
-  header.clear_initial_centers();
+  if (context.find_entry(proto::RelayLogEntry::kInheritedHeader) == nullptr) header.clear_initial_centers();
   return header.SerializeAsString();
 }
 

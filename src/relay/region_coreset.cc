@@ -1,7 +1,6 @@
 #include "relay/region_coreset.h"
 
 #include <algorithm>
-#include <limits>
 
 #include "algorithm/coreset/coreset_plan.h"
 #include "base/bytes.h"
@@ -54,9 +53,13 @@ std::vector<RowPrecision> RegionCoreset::list_precisions(std::span<const std::si
 proto::SiteRequest RegionCoreset::make_request(std::span<const std::size_t> selected_indexes) const {
   proto::SiteRequest request;
   proto::QuantizeRequest& quantize = *request.mutable_quantize();
+  std::vector<std::uint32_t> sample_indexes;
+  RowOrigin origin{};
   for (const std::size_t index : selected_indexes) {
-    quantize.add_sample_indexes(anchored_.reservoir.origins[selection_.rows[index].reservoir_index].sample_index);
+    origin = anchored_.reservoir.origins[selection_.rows[index].reservoir_index];
+    sample_indexes.push_back(origin.sample_index);
   }
+  *quantize.mutable_rows() = anchored_.sample.directory.name_rows(origin.site_index, sample_indexes);
   quantize.set_precisions(view_bytes(list_precisions(selected_indexes)));
   return request;
 }
@@ -163,32 +166,13 @@ PartRows RegionCoreset::gather_rows(std::span<const std::size_t> selected_indexe
   return part;
 }
 
-// An anchor's error costs each of its rows bits, and its precision costs bits once. The sum is least if the squared
-// error is the decoded rows' mean cost over their number.
-std::vector<float> RegionCoreset::choose_anchor_tolerances() const {
-  std::vector<double> row_counts(anchored_.anchors.points.get_row_count());
-  std::vector<double> costs(row_counts.size());
-  for (const SelectedRow& row : selection_.rows) {
-    if (row.precision.is_exact()) continue;
-    const std::uint32_t anchor = anchored_.anchors.assignment.labels[row.reservoir_index];
-    ++row_counts[anchor];
-    costs[anchor] += anchored_.selector.get_mean_cost(anchor) + quantizer_.get_noise_cost(row.precision);
-  }
-  std::vector<float> tolerances(row_counts.size());
-  std::ranges::transform(costs, row_counts, tolerances.begin(), [](double cost, double row_count) {
-    return row_count > 0 ? static_cast<float>(cost / row_count / row_count) : std::numeric_limits<float>::max();
-  });
-  return tolerances;
-}
-
 proto::RegionHeader RegionCoreset::make_header() const {
   proto::RegionHeader header;
   header.set_format_version(kRegionFormatVersion);
   header.set_dimension(quantizer_.get_dimension());
   header.set_quantizer_seed(quantizer_.get_seed());
   *header.mutable_layout() = layout_;
-  *header.mutable_anchors() =
-      encode_anchors(anchored_.anchors.points, choose_anchor_tolerances(), anchored_.initial_centers);
+  *header.mutable_anchors() = anchored_.sample.inputs.anchors.value();
   *header.mutable_plan() = plan_;
   *header.mutable_anchor_factors() = selection_.totals.anchor_weights().factors();
   *header.mutable_anchor_weights() = selection_.totals.anchor_weights().totals();
@@ -201,10 +185,9 @@ proto::RegionHeader RegionCoreset::make_header() const {
   for (std::size_t index = 0; index < indexes.size(); ++index)
     indexes[index] = index * selection_.rows.size() / indexes.size();
   const PartRows sample = gather_rows(indexes);
-  header.set_row_model(train_row_model(quantizer_, sample.rows, sample.attributes.labels,
-                                       decode_anchors(header.anchors(), header.dimension(), anchored_.initial_centers),
+  header.set_row_model(train_row_model(quantizer_, sample.rows, sample.attributes.labels, anchored_.anchors.points,
                                        selection_.rows.size()));
-  *header.mutable_initial_centers() = anchored_.encoded_centers;
+  *header.mutable_initial_centers() = anchored_.sample.inputs.predictions;
   return header;
 }
 

@@ -49,7 +49,6 @@ class RegionCoreset {
                         Page& page) const;
   void fetch_page(SiteAccess& access, std::size_t stream_index);
   [[nodiscard]] PartRows gather_rows(std::span<const std::size_t> selected_indexes) const;
-  [[nodiscard]] std::vector<float> choose_anchor_tolerances() const;
   [[nodiscard]] proto::RegionHeader make_header() const;
 
   const RegionSites& sites_;

@@ -62,8 +62,26 @@ bool RelayJob::merge_log(const proto::LogSuffix& suffix, proto::RelayReply& repl
   return true;
 }
 
+std::shared_ptr<JobStates> RelayJob::open_states(std::uint64_t epoch, std::size_t setup_index) {
+  const auto current = states_.lock();
+  const std::pair position(epoch, setup_index);
+  if (setup_index != current->position.second) {
+    if (position < current->position)
+      throw Error(ErrorCode::kConflict, "cannot serve setup_index={}: a later request has superseded it", setup_index);
+    current->states = std::make_shared<JobStates>();
+  }
+  current->position = std::max(current->position, position);
+  return current->states;
+}
+
 std::string RelayJob::compute_payload(const proto::RelayCall& call, const proto::RelayRequest& request) {
   for (const proto::SiteHolders& holders : call.prepare().late_holders()) client_.add_holders(holders);
+  const std::size_t log_size = get_prefix_size(call.prepare().request().log());
+  std::size_t setup_index = 0;
+  for (const auto log = log_.lock(); const std::size_t index : std::views::iota(std::size_t{0}, log_size)) {
+    if (log->entries[index].sites) setup_index = index;
+  }
+  const std::shared_ptr<JobStates> states = open_states(call.epoch(), setup_index);
   StepContext context{.request = request,
                       .access = {.epoch = call.epoch(),
                                  .call_number = call.call_number(),
@@ -71,10 +89,10 @@ std::string RelayJob::compute_payload(const proto::RelayCall& call, const proto:
                                  .byte_limit = call.prepare().site_byte_limit()},
                       .client = client_,
                       .runtime = runtime_,
-                      .states = states_,
+                      .states = *states,
                       .shared_states = shared_states_};
-  const std::size_t log_size = get_prefix_size(call.prepare().request().log());
   for (const auto log = log_.lock(); const ParsedEntry& entry : log->entries | std::views::take(log_size)) {
+    if (entry.sites) context.log.clear();
     context.log.push_back(&entry.message);
     if (entry.sites) context.sites = entry.sites.get();
     context.access.seed_log_size += entry.is_in_site_log ? 1 : 0;

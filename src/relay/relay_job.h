@@ -5,6 +5,7 @@
 #include <memory>
 #include <set>
 #include <string>
+#include <utility>
 
 #include "base/guarded.h"
 #include "base/task_context.h"
@@ -44,6 +45,12 @@ class RelayJob {
     std::deque<ParsedEntry> entries;
   };
 
+  struct CurrentStates {
+    // The latest epoch, and the index of the setup of its latest request.
+    std::pair<std::uint64_t, std::size_t> position;
+    std::shared_ptr<JobStates> states = std::make_shared<JobStates>();
+  };
+
   struct Calls {
     CallKey first_open_key;
     std::set<CallKey> served_keys;  // From first_open_key on.
@@ -54,6 +61,8 @@ class RelayJob {
   void admit_call(const proto::RelayCall& call);
   // Returns false, with the log's size in `reply`, if the log lacks entries before those of `suffix`.
   bool merge_log(const proto::LogSuffix& suffix, proto::RelayReply& reply);
+  // Discards the states of another setup. Throws kConflict for a late request under an abandoned one.
+  [[nodiscard]] std::shared_ptr<JobStates> open_states(std::uint64_t epoch, std::size_t setup_index);
   [[nodiscard]] std::string compute_payload(const proto::RelayCall& call, const proto::RelayRequest& request);
   void prepare_payload(const proto::RelayCall& call, proto::RelayReply& reply);
   void send_range(const proto::RelayCall& call, const std::string& payload, std::uint64_t offset,
@@ -70,7 +79,7 @@ class RelayJob {
   Guarded<Calls> calls_;
   TransferTable transfers_;
   Guarded<Log> log_;
-  JobStates states_;
+  Guarded<CurrentStates> states_;
 };
 
 }  // namespace coreset

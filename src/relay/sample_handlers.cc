@@ -4,17 +4,18 @@
 #include <utility>
 
 #include "algorithm/sampling/region_totals.h"
-#include "algorithm/sampling/reservoir_collector.h"
 #include "base/error.h"
-#include "base/prefaulted_memory.h"
+#include "relay/anchor_handler.h"
 #include "relay/step_handlers.h"
+#include "rpc/wire_format.h"
 
 namespace coreset {
 namespace {
 
 class RelaySiteChannel final : public SiteChannel {
  public:
-  explicit RelaySiteChannel(StepContext& context) : sites_(context.get_sites()), access_(context.access) {}
+  explicit RelaySiteChannel(StepContext& context)
+      : sites_(context.get_sites()), access_(context.access), runtime_(context.runtime) {}
 
   [[nodiscard]] std::size_t get_site_count() const override { return sites_.get_site_count(); }
 
@@ -24,6 +25,10 @@ class RelaySiteChannel final : public SiteChannel {
 
   void run_streams(std::span<const RowStream> streams, const std::function<void(std::size_t)>& fetch_stream) override {
     sites_.run_streams(access_, streams, fetch_stream);
+  }
+
+  void run_together(const std::function<void()>& first, const std::function<void()>& second) override {
+    run_concurrently(runtime_, 2, 2, [&](std::size_t index) { (index == 0 ? first : second)(); });
   }
 
   std::string call_site(std::size_t site, const proto::SamplingRequest& request,
@@ -36,25 +41,52 @@ class RelaySiteChannel final : public SiteChannel {
  private:
   const RegionSites& sites_;
   SiteAccess& access_;
+  Runtime& runtime_;
 };
+
+class StoredSlices final : public SliceCache {
+ public:
+  explicit StoredSlices(const StepContext& context)
+      : store_(context.shared_states.slice_store), owner_(get_slice_owner(context)) {}
+
+  Contents open_slice(const std::string& key) override { return view_file(store_.open_file(owner_, add_version(key))); }
+
+  ByteSink create_slice(const std::string& key) override {
+    sink_ = store_.create_file(owner_, add_version(key));
+    return [this](std::string_view bytes) { sink_->append_bytes(bytes); };
+  }
+
+  Contents commit_slice() override { return view_file(std::exchange(sink_, nullptr)->commit_file()); }
+
+ private:
+  static std::string add_version(const std::string& key) { return fmt::format("slice {} {}", kProtocolVersion, key); }
+  static Contents view_file(const std::shared_ptr<const SliceFile>& file) {
+    return {file ? file->get_bytes() : std::string_view(), file};
+  }
+
+  SliceStore& store_;
+  SliceOwner owner_;
+  std::unique_ptr<SliceSink> sink_;
+};
+
+ReservoirInputs read_inputs(const StepContext& context) {
+  ReservoirInputs inputs{.setup = context.get_sites().get_setup(),
+                         .slices = context.get_entry(proto::RelayLogEntry::kSlices).slices()};
+  for (const proto::RelayLogEntry* entry : context.log) {
+    if (entry->has_sampling()) inputs.log.append_entry(entry->sampling());
+  }
+  if (const auto* entry = context.find_entry(proto::RelayLogEntry::kInheritedHeader)) {
+    inputs.predictions = entry->inherited_header().initial_centers();
+    inputs.anchors = entry->inherited_header().anchors();
+  } else if (const auto* centers = context.find_entry(proto::RelayLogEntry::kInitialCenters)) {
+    inputs.predictions = centers->initial_centers();
+  }
+  return inputs;
+}
 
 }  // namespace
 
-struct SharedSampleState {
-  std::weak_ptr<PrefaultedMemory> latest_memory;  // Expires when its job is released.
-};
-
 struct SampleState {
-  // The relay only waits while the sites read and seed, so it faults in the reservoir's memory then. It does not while
-  // the previous job has its reservoir, which may be released before this job needs one.
-  void prepare_memory(StepContext& context, bool is_required) {
-    if (memory) return;
-    const auto shared = context.shared_states.sample.lock();
-    if (!is_required && !shared->latest_memory.expired()) return;
-    shared->latest_memory = memory = std::make_shared<PrefaultedMemory>(
-        is_required ? 0 : estimate_reservoir_size_bytes(context.get_sites().get_setup()));
-  }
-
   // Starts or continues a request. A late copy of an earlier one is refused, since it would make the sites start over.
   void advance_position(const StepContext& context, const proto::SamplingRequest& request) {
     const std::tuple position(context.access.epoch, context.access.seed_log_size, request.operation_case(),
@@ -67,39 +99,54 @@ struct SampleState {
     if (std::exchange(latest_position, position) != position) replies.clear();
   }
 
+  const proto::ReservoirSummary& collect_reservoir(StepContext& context, const proto::CollectRequest& limits) {
+    if (sample != nullptr) return summary;
+    proto::SamplingRequest request;
+    request.mutable_collect();
+    advance_position(context, request);
+    if (!collector) collector.emplace(read_inputs(context), slices.emplace(context));
+    RelaySiteChannel sites(context);
+    try {
+      summary = collector->collect_reservoir(sites, limits);
+    } catch (const BlockedRequest&) {
+      throw;
+    } catch (...) {
+      collector.reset();
+      throw;
+    }
+    if (summary.outcome() != proto::ReservoirSummary::COLLECTED) return summary;
+    RegionSample& collected = collector->get_sample();
+    if (const auto* entry = context.find_entry(proto::RelayLogEntry::kInheritedHeader))
+      summary.set_forecast(forecast_coreset(collected, entry->inherited_header()).SerializeAsString());
+    sample = &collected;
+    return summary;
+  }
+
   std::tuple<std::uint64_t, std::size_t, proto::SamplingRequest::OperationCase, std::uint32_t> latest_position;
   SiteSlots replies;
-  std::shared_ptr<PrefaultedMemory> memory;
-  std::unique_ptr<ReservoirCollector> collector;
-  std::optional<RegionSample> sample;
+  std::optional<StoredSlices> slices;
+  std::optional<ReservoirCollector> collector;
+  proto::ReservoirSummary summary;
+  RegionSample* sample = nullptr;  // In `collector`, once it is complete.
 };
 
+SliceOwner get_slice_owner(const StepContext& context) {
+  return {context.client.get_job_id(), context.get_sites().get_setup().pin_index()};
+}
+
 RegionSample& collect_sample(StepContext& context) {
-  const proto::SamplingEntry& entry = context.get_entry(proto::RelayLogEntry::kSampling).sampling();
-  check_argument(entry.has_rates(), "cannot sample: the sites' log does not end with sampling rates");
   const auto state = context.states.sample.lock();
-  if (state->sample) return *state->sample;
-  proto::SamplingRequest request;
-  request.set_collect(true);
-  state->advance_position(context, request);
-  state->prepare_memory(context, /*is_required=*/true);
-  if (!state->collector)
-    state->collector = std::make_unique<ReservoirCollector>(context.get_sites().get_setup(), entry.rates());
-  RelaySiteChannel sites(context);
-  return state->sample.emplace(state->collector->collect_reservoir(sites, *state->memory),
-                               state->collector->get_cell_count());
+  const auto outcome = state->collect_reservoir(context, {}).outcome();
+  check_argument(state->sample != nullptr, "cannot use the reservoir: outcome={}", std::to_underlying(outcome));
+  return *state->sample;
 }
 
 std::string handle_sampling(StepContext& context) {
   const proto::SamplingRequest& request = context.request.sampling();
-  if (request.has_collect()) {
-    std::ignore = collect_sample(context);
-    return context.states.sample.lock()->collector->get_summary().SerializeAsString();
-  }
-  RelaySiteChannel sites(context);
   const auto state = context.states.sample.lock();
+  if (request.has_collect()) return state->collect_reservoir(context, request.collect()).SerializeAsString();
+  RelaySiteChannel sites(context);
   state->advance_position(context, request);
-  if (!request.has_measure()) state->prepare_memory(context, /*is_required=*/false);
   return fetch_region_total(SamplingPlan(context.get_sites().get_setup().job()), request, sites, state->replies);
 }
 

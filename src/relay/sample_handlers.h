@@ -1,18 +1,13 @@
 #pragma once
 
-#include <cstddef>
-
-#include "algorithm/sampling/reservoir.h"
+#include "algorithm/sampling/reservoir_collector.h"
 #include "relay/step_context.h"
 
 namespace coreset {
 
-struct RegionSample {
-  Reservoir reservoir;
-  std::size_t cell_count = 0;
-};
-
-// Fetches the region's reservoir on first use. It lives as long as `context.states`.
+// Builds the region's reservoir on first use. It lives as long as `context.states`.
 [[nodiscard]] RegionSample& collect_sample(StepContext& context);
+
+[[nodiscard]] SliceOwner get_slice_owner(const StepContext& context);
 
 }  // namespace coreset

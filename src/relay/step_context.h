@@ -30,7 +30,8 @@ class StepState {
   std::shared_ptr<State> state_;
 };
 
-// One job's states. A state may refer to those before it, and its lock may be held while theirs are taken.
+// One job's states under one setup. A state may refer to those before it, and its lock may be held while theirs are
+// taken.
 struct JobStates {
   StepState<struct PinState> pin;
   StepState<struct ScanState> scan;
@@ -45,7 +46,6 @@ struct SharedStates {
   SliceStore slice_store;
   SessionMarks* session_marks = nullptr;
   EntryCache entry_cache{std::size_t{256} << 20};
-  StepState<struct SharedSampleState> sample;
   StepState<class SentParts> sent_parts;
 };
 
@@ -59,7 +59,7 @@ struct StepContext {
   [[nodiscard]] const RegionSites& get_sites() const;
 
   const proto::RelayRequest& request;
-  // The prefix of the job's log on which the request is evaluated.
+  // The prefix of the job's log on which the request is evaluated, from its last setup on.
   std::vector<const proto::RelayLogEntry*> log;
   const RegionSites* sites = nullptr;  // Of the last setup in `log`.
   SiteAccess access;

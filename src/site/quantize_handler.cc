@@ -8,10 +8,10 @@ namespace coreset {
 
 std::string handle_quantize(SiteJob& job, const proto::SiteRequest& request) {
   const proto::QuantizeRequest& quantize = request.quantize();
+  const Matrix rows = job.get_sampler(request).read_sampled_rows(quantize.rows());
   ByteReader reader(quantize.precisions(), "row precisions");
-  const auto precisions = reader.read_vector<RowPrecision>(quantize.sample_indexes_size());
+  const auto precisions = reader.read_vector<RowPrecision>(rows.get_row_count());
   reader.check_end();
-  const Matrix rows = job.get_sampler(request).read_sampled_rows(quantize.sample_indexes());
   const QuantizedRows quantized =
       RowQuantizer(rows.get_dimension(), request.setup().seed()).quantize_rows(rows, precisions);
   if (quantize.low_bit_counts().empty()) return quantized.serialize();

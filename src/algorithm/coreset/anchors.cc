@@ -4,10 +4,11 @@
 #include <cmath>
 #include <limits>
 #include <numeric>
+#include <ranges>
 
 #include "algorithm/clusters/cluster_moments.h"
+#include "algorithm/coreset/coreset_part.h"
 #include "algorithm/plan/random_step.h"
-#include "algorithm/solver/region_refinement.h"
 #include "algorithm/solver/solver_relocation.h"
 #include "base/matrix_operations.h"
 #include "base/random.h"
@@ -20,25 +21,40 @@ namespace {
 constexpr double kMinIterationGain = 0.01;
 constexpr int kMaxIterationCount = 6;
 constexpr double kRowsPerAnchor = 32;
-// A distant cell without rows in the subsample would lose its anchor. At this many expected rows, 1 cell in 10^7 has
+// A distant cell without rows in the pilot would lose its anchor. At this many expected rows, 1 cell in 10^7 has
 // none.
 constexpr double kMinRowsPerCell = 16;
 // Of the job's mean cost per center.
 constexpr double kMinAnchorGain = 0.03;
+// The modulo code fails against a reference at about ten times the cost for which its step was chosen.
+constexpr double kMaxReferenceCostRatio = 4;
+// An anchor's error costs each of its coreset rows bits, and its precision costs bits once. The sum is least if the
+// squared error is the rows' mean cost over their number, which is about this share of its reservoir rows.
+constexpr double kCoresetRowShare = 0.25;
+// The error also adds to the anchors' cost, by at most the inverse of this.
+constexpr double kMinToleranceDivisor = 64;
 constexpr std::size_t kNeighborsPerCenter = 4;
 constexpr std::size_t kQueryCount = 4096;
 constexpr std::size_t kBlockRowCount = 4096;
 
+// What the pilot says about one anchor's rows.
+struct AnchorRows {
+  double pilot_row_count = 0;
+  double reservoir_row_count = 0;
+  double weight = 0;
+  double cost = 0;
+};
+
 // Returns the means of the non-empty cells, and labels the rows with them. The costs are 0.
-Anchors compute_cell_means(const Reservoir& reservoir) {
-  const std::size_t row_count = reservoir.cells.size();
-  std::vector<std::uint32_t> labels(std::ranges::max(reservoir.cells) + 2);
-  for (const std::uint32_t cell : reservoir.cells) labels[cell + 1] = 1;
+Anchors compute_cell_means(const Pilot& pilot) {
+  const std::size_t row_count = pilot.rows.size();
+  std::vector<std::uint32_t> labels(std::ranges::max(pilot.rows, {}, &PilotRow::cell).cell + 2);
+  for (const PilotRow& row : pilot.rows) labels[row.cell + 1] = 1;
   std::inclusive_scan(labels.begin(), labels.end(), labels.begin());
-  Anchors cells{Matrix(labels.back(), reservoir.points.get_dimension(), 0),
+  Anchors cells{Matrix(labels.back(), pilot.points.get_dimension(), 0),
                 {Buffer<std::uint32_t>(row_count), Buffer<float>(row_count, 0)}};
-  for (std::size_t row = 0; row < row_count; ++row) cells.assignment.labels[row] = labels[reservoir.cells[row]];
-  cells.points = compute_cluster_moments(reservoir.points, reservoir.weights, cells.assignment, cells.points).means;
+  for (std::size_t row = 0; row < row_count; ++row) cells.assignment.labels[row] = labels[pilot.rows[row].cell];
+  cells.points = compute_cluster_moments(pilot.points, pilot.weights, cells.assignment, cells.points).means;
   return cells;
 }
 
@@ -55,26 +71,11 @@ double relocate_anchors(const Clustering& clustering, std::uint64_t seed, Float6
   return rule.min_gain * static_cast<double>(apply_relocations(estimates, rule, means).size());
 }
 
-// Uses a subsample by dither seed: a selection by key would make a row's coreset probability depend on its own key.
-void improve_cell_means(const Reservoir& reservoir, Anchors& cells) {
-  const double fraction = kRowsPerAnchor * static_cast<double>(cells.points.get_row_count()) /
-                          static_cast<double>(reservoir.weights.size());
-  std::vector<double> row_counts(cells.points.get_row_count());
-  for (const std::uint32_t cell : cells.assignment.labels) ++row_counts[cell];
-  std::vector<std::size_t> rows;
-  std::vector<double> weights;
-  std::vector<std::uint32_t> hints;
-  for (std::size_t row = 0; row < reservoir.weights.size(); ++row) {
-    const double probability = std::min(1.0, std::max(fraction * reservoir.sample_counts[row],
-                                                      kMinRowsPerCell / row_counts[cells.assignment.labels[row]]));
-    if (reservoir.dither_seeds[row] * 0x1p-16 >= probability) continue;
-    rows.push_back(row);
-    weights.push_back(reservoir.weights[row] / probability);
-    hints.push_back(cells.assignment.labels[row]);
-  }
-  const Matrix points = reservoir.points.gather_rows(rows);
-  Clustering clustering({points, weights});
-  clustering.start_from_hints(convert_matrix<double>(cells.points.get_view()), hints);
+// The assignment is that of the pilot's rows, and its costs include their noise.
+Anchors compute_cold_anchors(const Pilot& pilot) {
+  Anchors cells = compute_cell_means(pilot);
+  Clustering clustering({pilot.points, pilot.weights});
+  clustering.start_from_hints(convert_matrix<double>(cells.points.get_view()), cells.assignment.labels);
   bool should_relocate = true;
   for (int iteration = 1; iteration < kMaxIterationCount; ++iteration) {
     const double cost = clustering.get_cost();
@@ -87,6 +88,59 @@ void improve_cell_means(const Reservoir& reservoir, Anchors& cells) {
     if (clustering.get_cost() >= (1 - kMinIterationGain) * cost) break;
   }
   cells.points = convert_matrix<float>(clustering.get_clusters().means.get_view());
+  cells.assignment.labels = clustering.get_tracker().get_assignment().labels;
+  run_parallel_blocks(pilot.rows.size(), kBlockRowCount, [&](std::size_t begin, std::size_t end) {
+    for (std::size_t row = begin; row < end; ++row) {
+      cells.assignment.costs[row] =
+          compute_squared_distance(pilot.points.get_row(row), cells.points.get_row(cells.assignment.labels[row]));
+    }
+  });
+  return cells;
+}
+
+// Raises the costs of `anchors` to those of rows outside the pilot, which have not pulled their mean toward them.
+std::vector<AnchorRows> measure_anchors(const Pilot& pilot, Anchors& anchors) {
+  std::vector<AnchorRows> sums(anchors.points.get_row_count());
+  for (const auto [row, weight, label] : std::views::zip(pilot.rows, pilot.weights, anchors.assignment.labels)) {
+    ++sums[label].pilot_row_count;
+    sums[label].reservoir_row_count += 1 / row.probability;
+    sums[label].weight += weight;
+  }
+  for (auto [row, weight, label, cost] :
+       std::views::zip(pilot.rows, pilot.weights, anchors.assignment.labels, anchors.assignment.costs)) {
+    const double factor = sums[label].weight / (sums[label].weight - weight * (1 - row.probability));
+    cost = static_cast<float>(std::min<double>(cost * factor * factor, std::numeric_limits<float>::max()));
+    sums[label].cost += weight * cost;
+  }
+  return sums;
+}
+
+// Returns the cold anchors whose rows `initial_centers` fit badly.
+std::vector<std::size_t> choose_added_anchors(const Pilot& pilot, const Anchors& cold, std::span<const AnchorRows> sums,
+                                              MatrixView initial_centers, const ErrorBudget& budget) {
+  if (initial_centers.row_count == 0) return {std::from_range, std::views::iota(std::size_t{0}, sums.size())};
+  const Assignment nearest_centers = find_nearest_centers(cold.points, initial_centers);
+  Buffer<std::uint32_t> hints = cold.assignment.labels;
+  for (std::uint32_t& hint : hints) hint = nearest_centers.labels[hint];
+  const Assignment warm = CenterIndex(initial_centers, SearchAccuracy::kApproximate).find_nearest(pilot.points, hints);
+
+  std::vector<double> gains(sums.size());
+  double cost = 0;
+  for (std::size_t row = 0; row < pilot.rows.size(); ++row) {
+    const float min_cost = std::min(warm.costs[row], cold.assignment.costs[row]);
+    gains[cold.assignment.labels[row]] += pilot.weights[row] * (warm.costs[row] - min_cost);
+    cost += pilot.weights[row] * min_cost;
+  }
+  // A region's share of the samples is about its share of the cost.
+  const double min_gain = kMinAnchorGain * cost * static_cast<double>(budget.get_reservoir_row_count()) /
+                          pilot.sample_count / static_cast<double>(budget.get_sizing_center_count());
+  std::vector<std::size_t> added;
+  for (std::size_t anchor = 0; anchor < sums.size(); ++anchor) {
+    const bool is_reference = sums[anchor].pilot_row_count >= kMinRowsPerCell / 2 &&
+                              gains[anchor] > (kMaxReferenceCostRatio - 1) * sums[anchor].cost;
+    if (gains[anchor] > min_gain || is_reference) added.push_back(anchor);
+  }
+  return added;
 }
 
 // Returns at most `count` distinct rows in random order, drawn by priority sampling on their weighted cost.
@@ -106,49 +160,54 @@ std::vector<std::size_t> draw_rows_by_cost(const Reservoir& reservoir, const Ass
 
 }  // namespace
 
-Anchors compute_cold_anchors(const Reservoir& reservoir, NearestCenterTracker& tracker) {
-  Anchors anchors = compute_cell_means(reservoir);
-  improve_cell_means(reservoir, anchors);
-  anchors.assignment = remove_noise(tracker.assign(anchors.points, anchors.assignment.labels), reservoir);
-  return anchors;
+Pilot select_pilot(std::span<const Reservoir* const> slices) {
+  Pilot pilot;
+  std::vector<double> row_counts;  // Per cell.
+  double row_count = 0;
+  for (const Reservoir* slice : slices) {
+    for (const auto [cell, sample_count] : std::views::zip(slice->cells, slice->sample_counts)) {
+      if (cell >= row_counts.size()) row_counts.resize(cell + 1);
+      ++row_counts[cell];
+      ++row_count;
+      pilot.sample_count += sample_count;
+    }
+  }
+  const auto cell_count = static_cast<double>(std::ssize(row_counts) - std::ranges::count(row_counts, 0));
+  for (std::uint32_t index = 0; index < slices.size(); ++index) {
+    const Reservoir& slice = *slices[index];
+    for (std::uint32_t row = 0; row < slice.cells.size(); ++row) {
+      const double probability =
+          std::min(1.0, std::max(kRowsPerAnchor * cell_count / row_count * slice.sample_counts[row],
+                                 kMinRowsPerCell / row_counts[slice.cells[row]]));
+      if (slice.dither_seeds[row] * 0x1p-16 >= probability) continue;
+      pilot.rows.push_back({index, row, slice.cells[row], probability});
+      pilot.weights.push_back(slice.weights[row] / probability);
+    }
+  }
+  return pilot;
 }
 
-Anchors compute_warm_anchors(const Reservoir& reservoir, NearestCenterTracker& tracker, MatrixView initial_centers,
-                             const ErrorBudget& budget) {
-  const std::size_t row_count = reservoir.weights.size();
-  const Anchors cold = compute_cold_anchors(reservoir, tracker);
-  const Assignment nearest_centers = find_nearest_centers(cold.points, initial_centers);
-  Buffer<std::uint32_t> hints = cold.assignment.labels;
-  for (std::uint32_t& hint : hints) hint = nearest_centers.labels[hint];
-  Anchors anchors{Matrix(initial_centers), remove_noise(tracker.assign(initial_centers, hints), reservoir)};
+proto::EncodedAnchors compute_anchors(const Pilot& pilot, MatrixView initial_centers, const ErrorBudget& budget) {
+  if (pilot.rows.empty()) return {};
+  Anchors cold = compute_cold_anchors(pilot);
+  const std::vector<AnchorRows> sums = measure_anchors(pilot, cold);
+  const double cost = std::ranges::fold_left(sums | std::views::transform(&AnchorRows::cost), 0.0, std::plus());
+  const double weight = std::accumulate(pilot.weights.begin(), pilot.weights.end(), 0.0);
+  const std::vector<std::size_t> added = choose_added_anchors(pilot, cold, sums, initial_centers, budget);
 
-  std::vector<double> gains(cold.points.get_row_count());
-  double cost = 0;
-  double sample_count = 0;
-  for (std::size_t row = 0; row < row_count; ++row) {
-    const float min_cost = std::min(anchors.assignment.costs[row], cold.assignment.costs[row]);
-    gains[cold.assignment.labels[row]] += reservoir.weights[row] * (anchors.assignment.costs[row] - min_cost);
-    cost += reservoir.weights[row] * min_cost;
-    sample_count += reservoir.sample_counts[row];
+  Matrix anchors(initial_centers.row_count + added.size(), pilot.points.get_dimension());
+  std::ranges::copy(initial_centers.get_values(), anchors.get_mutable_view().get_values().begin());
+  std::vector<float> tolerances(initial_centers.row_count, static_cast<float>(cost / weight / kMinToleranceDivisor));
+  for (const std::size_t anchor : added) {
+    std::ranges::copy(cold.points.get_row(anchor), anchors.get_row(tolerances.size()).begin());
+    const AnchorRows& rows = sums[anchor];
+    // A single row or equal rows have no cost of their own.
+    const double mean_cost = rows.cost > 0 ? rows.cost / rows.weight
+                                           : cost / std::max(weight, rows.weight * static_cast<double>(sums.size()));
+    tolerances.push_back(
+        static_cast<float>(mean_cost / std::max(kMinToleranceDivisor, kCoresetRowShare * rows.reservoir_row_count)));
   }
-  // A region's share of the samples is about its share of the cost.
-  const double min_gain = kMinAnchorGain * cost * static_cast<double>(budget.get_reservoir_row_count()) / sample_count /
-                          static_cast<double>(budget.get_sizing_center_count());
-
-  std::vector<std::uint32_t> labels(gains.size());
-  for (std::size_t anchor = 0; anchor < gains.size(); ++anchor) {
-    if (gains[anchor] <= min_gain) continue;
-    labels[anchor] = anchors.points.get_row_count();
-    anchors.points.resize_rows(labels[anchor] + 1);
-    std::ranges::copy(cold.points.get_row(anchor), anchors.points.get_row(labels[anchor]).begin());
-  }
-  for (std::size_t row = 0; row < row_count; ++row) {
-    const std::uint32_t anchor = cold.assignment.labels[row];
-    if (gains[anchor] <= min_gain || cold.assignment.costs[row] >= anchors.assignment.costs[row]) continue;
-    anchors.assignment.labels[row] = labels[anchor];
-    anchors.assignment.costs[row] = cold.assignment.costs[row];
-  }
-  return anchors;
+  return encode_anchors(anchors, tolerances, initial_centers);
 }
 
 double estimate_explained_share(const Reservoir& reservoir, const Anchors& anchors, const ErrorBudget& budget,

@@ -6,6 +6,7 @@
 #include <numeric>
 #include <optional>
 
+#include "algorithm/coreset/coreset_part.h"
 #include "algorithm/coreset/coreset_plan.h"
 #include "base/random.h"
 
@@ -40,10 +41,11 @@ class CoresetSelectionTest : public testing::Test {
 
   void compute_anchors(MatrixView initial_centers = {}) {
     reservoir.points = points;
-    NearestCenterTracker tracker(reservoir.points);
-    anchors = initial_centers.row_count == 0
-                  ? compute_cold_anchors(reservoir, tracker)
-                  : compute_warm_anchors(reservoir, tracker, initial_centers, plan.error_budget);
+    Pilot pilot = select_pilot(std::array<const Reservoir*, 1>{&reservoir});
+    pilot.points = reservoir.points.gather_rows(pilot.rows | std::views::transform(&PilotRow::row));
+    anchors.points = decode_anchors(coreset::compute_anchors(pilot, initial_centers, plan.error_budget), kDimension,
+                                    initial_centers);
+    anchors.assignment = find_nearest_centers(points, anchors.points);
     summary = selector.emplace(reservoir, std::vector(std::from_range, reservoir.weights), anchors).summarize_rates();
     summary.set_explained_share(estimate_explained_share(reservoir, anchors, plan.error_budget, 0));
   }

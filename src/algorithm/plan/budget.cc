@@ -73,6 +73,19 @@ ByteBudget compute_byte_budget(const JobShape& shape) {
   return {.total = cross_region + bound_site_link_bytes(shape, plan), .cross_region = cross_region};
 }
 
+ByteBudget compute_inheritance_budget(const JobShape& shape) {
+  const JobPlan plan(shape);
+  const SamplingBytes sampling = bound_inheritance_bytes(shape);
+  // The header has the anchors and their predictions. A new plan sends the initial centers again.
+  const std::uint64_t region_bytes = 2 * bound_cell_table_bytes(SamplingPlan(shape).get_max_cell_count()) +
+                                     get_max_difference_size(3 * plan.k, plan.dimension, kExactBitCount) +
+                                     get_max_row_model_size(plan.dimension);
+  const std::uint64_t cross_region =
+      add_framing(shape.site_count * kSiteCrossRegionBytes + sampling.relay_links + shape.region_count * region_bytes);
+  return {.total = cross_region + add_framing(shape.site_count * kSiteOverheadBytes + sampling.site_links),
+          .cross_region = cross_region};
+}
+
 // The factors of the three estimates are fitted to the measurements in journal 0251.
 
 RegionEstimate estimate_region(const JobShape& shape, double region_share, const SampleHistory& history) {

@@ -14,6 +14,9 @@ struct ByteBudget {
 // The published limit on a job's bytes, retries included. It does not depend on shape.row_count.
 ByteBudget compute_byte_budget(const JobShape& shape);
 
+// What a warm job may send in addition: an inherited plan, and the reservoir that then shows the plan to be stale.
+ByteBudget compute_inheritance_budget(const JobShape& shape);
+
 // The estimates below are for a job without faults on typical embeddings. A region's share is its fraction of the
 // planned reservoir. The shares sum to less than 1 if outliers or equal rows make the reservoir smaller.
 

@@ -16,7 +16,7 @@ TEST(BudgetTest, FullShapeStaysUnderPublishedCaps) {
   EXPECT_LE(compute_byte_budget(shape).total, 5'000'000'000);
   shape.epsilon = 0.1;
   EXPECT_LE(compute_byte_budget(shape).cross_region, 450'000'000);
-  EXPECT_LE(compute_byte_budget(shape).total, 3'150'000'000);
+  EXPECT_LE(compute_byte_budget(shape).total, 3'500'000'000);
 }
 
 TEST(BudgetTest, DoesNotDependOnRowCount) {

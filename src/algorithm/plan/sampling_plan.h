@@ -18,6 +18,10 @@ struct SeedingLimits {
 // A distinct reservoir row that stands for this many samples travels exactly: its noise would not average out.
 inline constexpr double kHeavySampleCount = 32;
 inline constexpr std::size_t kSampleHeaderSizeBytes = 14;
+// The cell totals that all sites send for their slices, per reservoir row.
+inline constexpr double kMaxTotalsPerRow = 10;
+// A plan is stale once a size that it decides differs by this factor from that in the job which made it.
+inline constexpr double kMaxPlanGrowth = 1.25;
 // The depths that one check covers.
 inline constexpr std::size_t kCheckedDepthCount = 16;
 // The doublings of the sampling rates that it covers.
@@ -46,12 +50,16 @@ struct SamplingPlan {
   // The most in one reply.
   std::size_t page_row_count = 0;
   std::size_t page_header_count = 0;
+  // A reply with cell totals ends after the slice that reaches this many.
+  std::size_t page_cell_count = 0;
 };
 
 // Upper bounds on a site's replies.
 std::uint64_t bound_measurement_bytes(std::uint64_t dimension);
 std::uint64_t bound_candidate_bytes(double expected_draw_count);
 std::uint64_t bound_count_bytes(std::uint64_t cell_count);
+// `cell_count` is the sum over the slices.
+std::uint64_t bound_totals_bytes(std::uint64_t slice_count, std::uint64_t cell_count);
 
 // The payload bytes of the four steps.
 struct SamplingBytes {
@@ -61,6 +69,8 @@ struct SamplingBytes {
 
 // The site links have one allowance for corrections, a second seeding and resent rows, which only unusual data needs.
 SamplingBytes bound_sampling_bytes(const JobShape& shape);
+// Of an inherited plan that is abandoned after relays with empty stores have fetched all that it permits.
+SamplingBytes bound_inheritance_bytes(const JobShape& shape);
 // On ordinary data.
 SamplingBytes estimate_sampling_bytes(const JobShape& shape);
 

@@ -44,7 +44,10 @@ ByteBudget compute_job_budget(const proto::JobParameters& parameters, const JobS
     // TLS records and the envelope of each chunk add under 1/64.
     return sum_links(shape, payload_bytes + payload_bytes / 64 + kAssignOverheadBytes);
   }
-  return compute_byte_budget(shape);
+  const ByteBudget budget = compute_byte_budget(shape);
+  if (parameters.warm_start_job_id().empty()) return budget;
+  const ByteBudget added = compute_inheritance_budget(shape);
+  return {.total = budget.total + added.total, .cross_region = budget.cross_region + added.cross_region};
 }
 
 }  // namespace coreset

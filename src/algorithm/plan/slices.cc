@@ -98,7 +98,7 @@ void append_slice(const RegionPartitions& region, Group& group, RegionSlices& sl
     std::vector<std::uint32_t> numbers;
     for (const Member& member : members) {
       const PinnedPartition& partition = site.partitions[member.partition_index];
-      indexes.push_back(member.partition_index);
+      indexes.push_back(member.partition_index + 1);
       numbers.push_back(partition.number);
       summary.weight += partition.weight;
       stored.add_partition_hashes(hash_partition(site.site, partition));

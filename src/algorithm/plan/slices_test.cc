@@ -46,7 +46,7 @@ TEST(SlicesTest, SlidingWindowKeepsTheSlicesOfItsOlderDays) {
   EXPECT_THAT(list_values(second, &SliceSummary::age), ElementsAre(0.75, 0.5, 0.25, 0));
   EXPECT_EQ(compute_new_weight_share({&region, 1}, {&first.stored, 1}), 0.25);
   // "8" follows "10" and "11" in byte order.
-  EXPECT_THAT(second.list.slices(0).sites(0).index_runs(), ElementsAre(2, 1));
+  EXPECT_THAT(second.list.slices(0).sites(0).index_runs(), ElementsAre(3, 1));
   EXPECT_THAT(second.list.slices(0).sites(0).number_runs(), ElementsAre(9, 1));
   EXPECT_EQ(first.list.slices(0).sites(0).site_index(), 1);
 }

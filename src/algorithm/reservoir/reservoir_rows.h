@@ -15,6 +15,8 @@ class ReservoirRows : public RowView {
   ReservoirRows() = default;
   // NOLINTNEXTLINE(google-explicit-constructor)
   ReservoirRows(Matrix rows) : ReservoirRows(std::make_shared<const Matrix>(std::move(rows))) {}
+  // Does not own `rows`.
+  explicit ReservoirRows(MatrixView rows) : RowView(rows) {}
   ReservoirRows(const std::shared_ptr<const RowDecoder>& decoder, std::size_t decoded_row_count,
                 std::size_t decoded_dimension)
       : RowView(*decoder, decoded_row_count, decoded_dimension), owner_(decoder) {}

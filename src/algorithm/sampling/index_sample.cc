@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 #include <limits>
+#include <map>
+#include <ranges>
 #include <utility>
 
 #include "algorithm/plan/random_step.h"
@@ -61,7 +63,7 @@ class IndexSample::ChunkWriter {
   }
 
   std::vector<Chunk> chunks;
-  std::uint64_t zero_vector_count = 0;
+  std::map<std::uint32_t, std::uint64_t> zero_vector_counts;  // By segment.
   std::uint64_t read_size_bytes = 0;
 
  private:
@@ -86,7 +88,8 @@ IndexSample::IndexSample(const IndexReader& reader, proto::IndexPlan plan, std::
       transform_(decode_transform(plan_.transform(), reader.get_dimension())),
       projection_(reader.get_dimension(), plan_.projection_seed()),
       key_random_{seed, kSampleReservoir},
-      allocate_scratch_(std::move(allocate_scratch)) {
+      allocate_scratch_(std::move(allocate_scratch)),
+      segments_(reader.get_summaries().size()) {
   check_argument(plan_.means().empty() || std::cmp_equal(plan_.means_size(), reader.get_dimension()),
                  "cannot apply the index plan: mean_count={}, expected 0 or dimension={}", plan_.means_size(),
                  reader.get_dimension());
@@ -137,7 +140,7 @@ void IndexSample::add_batch(std::span<const IndexedRow> batch, MutableMatrixView
     if (is_valid[index] != 0) {
       writer.add_row(rows[index], sketches[index]);
     } else if (transform_.skips_zero_vectors) {
-      ++writer.zero_vector_count;
+      ++writer.zero_vector_counts[batch[index].location.segment_index];
     } else {
       throw_zero_vector_error(batch[index].location.segment_index, batch[index].header.row_index);
     }
@@ -146,43 +149,57 @@ void IndexSample::add_batch(std::span<const IndexedRow> batch, MutableMatrixView
 
 void IndexSample::increase_depth(double depth) {
   check_argument(depth > depth_, "cannot read the index: depth={}, expected above {}", depth, depth_);
-  std::vector<double> row_counts{0};  // Bounds on the expected rows before each segment.
-  for (std::size_t segment = 0; segment < share_factors_.size(); ++segment) {
-    const SummaryHeader& header = reader_.get_summaries()[segment].header;
-    row_counts.push_back(row_counts.back() + header.outlier_count +
-                         header.row_count * std::min(1.0, depth * share_factors_[segment]));
-  }
   if (depth_ == 0) first_depth_ = depth;
   // Short rows are their own sketches. Otherwise float32 resolves the clusters unless they are so tight that all rows
   // are read. Equal rows must have equal sketches, so that read starts over.
-  const bool is_exact = reader_.get_dimension() <= kSketchDimension;
-  if (std::isinf(depth) && !is_exact) {
+  if (std::isinf(depth) && reader_.get_dimension() > kSketchDimension) {
     chunks_.clear();
-    zero_vector_count_ = 0;
-    depth_ = 0;
+    std::ranges::fill(segments_, SegmentState());
+    depths_ = {0};
   }
-  const bool is_float32 = is_exact || (std::isfinite(depth) && plan_.has_float32_sketches());
-  std::vector<std::size_t> first_segments{0};
+  depths_.push_back(depth_ = depth);
+}
+
+void IndexSample::read_depth_range(std::span<const std::uint32_t> segments, double lower, double upper) {
+  std::vector<double> row_counts{0};  // Bounds on the expected rows before each of `segments`.
+  for (const std::uint32_t segment : segments) {
+    const SummaryHeader& header = reader_.get_summaries()[segment].header;
+    row_counts.push_back(row_counts.back() + header.outlier_count +
+                         header.row_count * std::min(1.0, upper * share_factors_[segment]));
+  }
+  const bool is_float32 =
+      reader_.get_dimension() <= kSketchDimension || (std::isfinite(upper) && plan_.has_float32_sketches());
+  std::vector<std::span<const std::uint32_t>> runs;
   std::vector<ChunkWriter> writers;
-  for (std::size_t end = 1; end < row_counts.size(); ++end) {
-    const double row_count = row_counts[end] - row_counts[first_segments.back()];
-    if (row_count < kRunRowCount && end + 1 < row_counts.size()) continue;
+  for (std::size_t first = 0, end = 1; end <= segments.size(); ++end) {
+    const double row_count = row_counts[end] - row_counts[first];
+    if (row_count < kRunRowCount && end < segments.size()) continue;
     writers.emplace_back(allocate_scratch_, row_count, row_counts.back(), is_float32);
-    first_segments.push_back(end);
+    runs.push_back(segments.first(end).subspan(std::exchange(first, end)));
   }
   const std::size_t reader_count = reader_.get_source().get_max_reader_count();
   run_parallel_in_order(writers.size(), reader_count, [&](std::size_t run, std::size_t /*worker_index*/) {
-    writers[run].read_size_bytes = reader_.read_priority_range(
-        first_segments[run], std::span(share_factors_).first(first_segments[run + 1]).subspan(first_segments[run]),
-        depth_, depth,
-        [&](std::span<const IndexedRow> batch, MutableMatrixView values) { add_batch(batch, values, writers[run]); });
+    const auto is_consecutive = [](std::uint32_t left, std::uint32_t right) { return left + 1 == right; };
+    for (const auto consecutive : runs[run] | std::views::chunk_by(is_consecutive)) {
+      writers[run].read_size_bytes += reader_.read_priority_range(
+          consecutive.front(), std::span(share_factors_).subspan(consecutive.front(), consecutive.size()), lower, upper,
+          [&](std::span<const IndexedRow> batch, MutableMatrixView values) { add_batch(batch, values, writers[run]); });
+    }
   });
   for (const ChunkWriter& writer : writers) {
     chunks_.append_range(writer.chunks);
-    zero_vector_count_ += writer.zero_vector_count;
+    for (const auto [segment, count] : writer.zero_vector_counts) segments_[segment].zero_vector_count += count;
     read_size_bytes_ += writer.read_size_bytes;
   }
-  depth_ = depth;
+  for (const std::uint32_t segment : segments) segments_[segment].depth = upper;
+}
+
+void IndexSample::read_segments(std::span<const std::uint32_t> segments) {
+  for (std::size_t step = 1; step < depths_.size(); ++step) {
+    const auto is_due = [&](std::uint32_t segment) { return segments_[segment].depth == depths_[step - 1]; };
+    read_depth_range(std::vector(std::from_range, segments | std::views::filter(is_due)), depths_[step - 1],
+                     depths_[step]);
+  }
 }
 
 }  // namespace coreset

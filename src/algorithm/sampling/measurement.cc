@@ -61,6 +61,12 @@ double compute_cost(const proto::IndexPlan& plan, const ColumnMoments& moments) 
   });
 }
 
+double compute_share(const proto::IndexPlan& plan, const ColumnMoments& inliers) {
+  const double weight_share = inliers.weight / plan.inlier_weight();
+  const double cost_share = plan.inlier_cost() > 0 ? compute_cost(plan, inliers) / plan.inlier_cost() : weight_share;
+  return (weight_share + cost_share) / 2;
+}
+
 proto::RoundedColumn& get_or_add_column(proto::RowMeasurement& measurement, int index) {
   return index < measurement.columns_size() ? *measurement.mutable_columns(index) : *measurement.add_columns();
 }
@@ -202,12 +208,13 @@ bool can_create_zero_vectors(const proto::RowMeasurement& total, const proto::Ro
          });
 }
 
+double sum_inlier_shares(const proto::IndexPlan& plan, const proto::RowMeasurement& total) {
+  if (plan.means().empty()) return compute_total_weight(total, plan.transform()) / plan.inlier_weight();
+  return compute_share(plan, decode_moments(total.inliers()));
+}
+
 double compute_share_factor(const proto::IndexPlan& plan, const SegmentSummary& summary) {
-  if (summary.inliers.weight == 0) return 1;
-  const double weight_share = summary.inliers.weight / plan.inlier_weight();
-  const double cost_share =
-      plan.inlier_cost() > 0 ? compute_cost(plan, summary.inliers) / plan.inlier_cost() : weight_share;
-  return (weight_share + cost_share) / 2 / summary.header.row_count;
+  return summary.inliers.weight == 0 ? 1 : compute_share(plan, summary.inliers) / summary.header.row_count;
 }
 
 double compute_outlier_share(const proto::IndexPlan& plan, std::span<const float> row,
@@ -216,7 +223,8 @@ double compute_outlier_share(const proto::IndexPlan& plan, std::span<const float
     const double offset = row[column] + (row_origin.empty() ? 0.0 : row_origin[column]) - plan.means(column);
     return weight * offset * offset;
   });
-  return cost < plan.outlier_cost() ? cost / plan.outlier_cost() : 1;
+  const double unit = std::max(plan.outlier_cost(), plan.inlier_cost());
+  return cost < unit ? cost / unit : 1;
 }
 
 }  // namespace coreset

@@ -33,10 +33,15 @@ void merge_measurement(proto::RowMeasurement& total, const proto::RowMeasurement
 // can count such rows.
 [[nodiscard]] bool can_create_zero_vectors(const proto::RowMeasurement& total, const proto::RowTransform& transform);
 
+// Returns the sum of the shares that `plan` gives the inliers of `total`. It is 1 for the rows that the plan was made
+// for.
+[[nodiscard]] double sum_inlier_shares(const proto::IndexPlan& plan, const proto::RowMeasurement& total);
+
 // Returns what multiplies the scores of a segment's inliers to give their shares. All inliers' shares sum to 1.
 [[nodiscard]] double compute_share_factor(const proto::IndexPlan& plan, const SegmentSummary& summary);
 
-// Returns the share of the outliers' cost that a `row` has, which is stored relative to `row_origin`.
+// Returns the cost of `row`, which is stored relative to `row_origin`, over the larger of the plan's outlier_cost and
+// inlier_cost, up to 1. An outlier that arrives after the plan was made has a share too.
 [[nodiscard]] double compute_outlier_share(const proto::IndexPlan& plan, std::span<const float> row,
                                            std::span<const double> row_origin, double weight);
 

@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <cmath>
 #include <deque>
+#include <map>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -18,6 +20,28 @@
 
 // Runs the sampling steps in one process, for tests.
 namespace coreset {
+
+// Keeps a relay's slices from one job to the next.
+class MemorySliceCache final : public SliceCache {
+ public:
+  Contents open_slice(const std::string& key) override {
+    const auto file = files.find(key);
+    return file == files.end() ? Contents() : Contents{{file->second->data(), file->second->size()}, file->second};
+  }
+
+  ByteSink create_slice(const std::string& key) override {
+    key_ = key;
+    return
+        [file = files[key] = std::make_shared<Buffer<char>>()](std::string_view bytes) { file->append_range(bytes); };
+  }
+
+  Contents commit_slice() override { return open_slice(key_); }
+
+  std::map<std::string, std::shared_ptr<Buffer<char>>> files;
+
+ private:
+  std::string key_;
+};
 
 class MemoryRegion final : public SiteChannel {
  public:
@@ -34,6 +58,11 @@ class MemoryRegion final : public SiteChannel {
     for (std::size_t index = 0; index < streams.size(); ++index) fetch_stream(index);
   }
 
+  void run_together(const std::function<void()>& first, const std::function<void()>& second) override {
+    first();
+    second();
+  }
+
   std::string call_site(std::size_t site, const proto::SamplingRequest& request,
                         std::uint64_t max_reply_bytes) override {
     std::string reply = sites[site].handle_request(request);
@@ -43,22 +72,31 @@ class MemoryRegion final : public SiteChannel {
   }
 
   std::deque<SiteSampler> sites;
-  Reservoir reservoir;
+  ReservoirInputs inputs;
+  MemorySliceCache cache;
+  std::optional<ReservoirCollector> collector;
 };
 
 class MemoryRegions final : public RegionChannel {
  public:
   // Deals `sources`, which must outlive the object, to the regions in rotation.
   MemoryRegions(std::span<const SegmentSource* const> sources, std::size_t region_count, const proto::JobSetup& job)
-      : regions(region_count) {
-    *setup_.mutable_job() = job;
+      : regions(region_count), partitions(region_count) {
     const auto allocate_scratch = [](std::size_t size_bytes, std::size_t /*total_size_bytes*/) {
       const auto buffer = std::make_shared<Buffer<char>>(size_bytes);
       return std::shared_ptr<char>(buffer, buffer->data());
     };
     for (std::size_t site = 0; site < sources.size(); ++site) {
-      regions[site % region_count].sites.emplace_back(*sources[site], job, allocate_scratch);
-      setup_.add_versions()->set_row_count(job.row_count());
+      MemoryRegion& region = regions[site % region_count];
+      region.sites.emplace_back(*sources[site], job, allocate_scratch);
+      *region.inputs.setup.mutable_job() = job;
+      region.inputs.setup.add_versions()->set_row_count(job.row_count());
+      auto& listed = partitions[site % region_count].sites.emplace_back(std::to_string(site)).partitions;
+      for (const SnapshotSegment& segment : sources[site]->list_segments()) {
+        if (segment.first_partition_row == 0) listed.push_back({segment.partition, segment.summary, 1});
+        listed.back().row_count += segment.row_count;
+        listed.back().weight += static_cast<double>(segment.row_count);
+      }
     }
   }
 
@@ -69,8 +107,8 @@ class MemoryRegions final : public RegionChannel {
   }
 
   void append_entry(const proto::SamplingEntry& entry) override {
-    rates_ = entry.rates();
     for (MemoryRegion& region : regions) {
+      region.inputs.log.append_entry(entry);
       run_parallel(region.sites.size(), [&](std::size_t site) { region.sites[site].apply_entry(entry); });
     }
   }
@@ -82,24 +120,23 @@ class MemoryRegions final : public RegionChannel {
       const proto::SamplingRequest& request = requests[replies.size()];
       if (!request.has_collect()) {
         SiteSlots slots;
-        replies.push_back(fetch_region_total(SamplingPlan(setup_.job()), request, region, slots));
+        replies.push_back(fetch_region_total(SamplingPlan(region.inputs.setup.job()), request, region, slots));
         continue;
       }
-      setup_.set_region_index(replies.size());
-      PrefaultedMemory memory(estimate_reservoir_size_bytes(setup_));
-      ReservoirCollector collector(setup_, rates_);
-      region.reservoir = collector.collect_reservoir(region, memory);
-      replies.push_back(collector.get_summary().SerializeAsString());
+      ReservoirCollector& collector = region.collector.emplace(region.inputs, region.cache);
+      replies.push_back(collector.collect_reservoir(region, request.collect()).SerializeAsString());
     }
     return replies;
   }
 
-  std::vector<MemoryRegion> regions;
-  std::size_t call_count = 0;
+  void prepare_reservoirs(std::span<const RegionSlices> slices, std::span<const double> /*row_counts*/,
+                          double /*mean_cost*/) override {
+    for (std::size_t region = 0; region < regions.size(); ++region) regions[region].inputs.slices = slices[region].list;
+  }
 
- private:
-  proto::RegionSetup setup_;
-  proto::SamplingRates rates_;
+  std::deque<MemoryRegion> regions;
+  std::vector<RegionPartitions> partitions;
+  std::size_t call_count = 0;
 };
 
 }  // namespace coreset

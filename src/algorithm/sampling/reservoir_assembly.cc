@@ -1,16 +1,16 @@
 #include "algorithm/sampling/reservoir_assembly.h"
 
 #include <algorithm>
-#include <cmath>
 #include <numeric>
 #include <ranges>
 #include <utility>
 
-#include "base/bytes.h"
 #include "base/parallel.h"
 
 namespace coreset {
 namespace {
+
+constexpr std::size_t kBlockCellCount = 64;
 
 struct SampleEntry {
   SampleHeader header;
@@ -38,9 +38,8 @@ bool has_equal_values(const SampleEntry& left, const SampleEntry& right) {
   return left.header.value_hash == right.header.value_hash;
 }
 
-// Returns the row's sketch cost.
-float merge_copies(std::span<const SampleEntry> copies, std::span<const SiteHeaders> sites, const RandomStream& random,
-                   std::size_t row, ReservoirAssembly& assembly) {
+void merge_copies(std::span<const SampleEntry> copies, std::span<const SiteHeaders> sites, const RandomStream& random,
+                  std::size_t row, ReservoirAssembly& assembly) {
   double weight = 0;
   double variance = 0;
   double sample_count = 0;
@@ -65,31 +64,10 @@ float merge_copies(std::span<const SampleEntry> copies, std::span<const SiteHead
   reservoir.dither_seeds[row] = header.dither_seed;
   reservoir.origins[row] = origin;
   assembly.modulo_keys[row] = get_modulo_key(header);
-  return widen_bfloat16(header.cost);
+  assembly.sketch_costs[row] = header.cost;
 }
 
 }  // namespace
-
-void SiteHeaders::append_page(const proto::SamplePage& page, std::size_t cell_count) {
-  ByteReader reader(page.headers(), "sample headers");
-  const auto added = reader.read_vector<SampleHeader>(page.headers().size() / sizeof(SampleHeader));
-  reader.check_end();
-  check_argument(headers.size() + added.size() <= page.sample_size() && (!added.empty() || page.sample_size() == 0) &&
-                     (page.weights().empty() || std::cmp_equal(page.weights_size(), added.size())),
-                 "cannot use a sample page at sample_index={}: header_count={}, weight_count={} and sample_size={}",
-                 headers.size(), added.size(), page.weights_size(), page.sample_size());
-  for (const SampleHeader& header : added) {
-    check_argument(header.cell < cell_count, "cannot use a sampled row: cell={}, expected below {}", +header.cell,
-                   cell_count);
-  }
-  for (const double weight : page.weights()) {
-    check_argument(weight > 0 && std::isfinite(weight),
-                   "cannot use a sampled row: weight={}, expected a positive finite value", weight);
-  }
-  headers.append_range(added);
-  weights.append_range(page.weights());
-  weights.resize(headers.size(), 1);
-}
 
 ReservoirAssembly assemble_reservoir(std::span<const SiteHeaders> sites, std::size_t cell_count,
                                      const RandomStream& random) {
@@ -98,29 +76,28 @@ ReservoirAssembly assemble_reservoir(std::span<const SiteHeaders> sites, std::si
   const auto get_entries = [&](std::size_t cell) {
     return std::span(entries).first(offsets[cell + 1]).subspan(offsets[cell]);
   };
+  const auto for_each_cell = [&](const auto& visit_cell) {
+    run_parallel_blocks(cell_count, kBlockCellCount, [&](std::size_t begin, std::size_t end) {
+      for (std::size_t cell = begin; cell < end; ++cell) visit_cell(cell);
+    });
+  };
   std::vector<std::size_t> first_rows(cell_count + 1);
-  run_parallel(cell_count, [&](std::size_t cell) {
+  for_each_cell([&](std::size_t cell) {
     std::ranges::stable_sort(get_entries(cell), {}, [](const SampleEntry& entry) { return entry.header.value_hash; });
     first_rows[cell + 1] = std::ranges::distance(get_entries(cell) | std::views::chunk_by(has_equal_values));
   });
   std::partial_sum(first_rows.begin(), first_rows.end(), first_rows.begin());
 
-  ReservoirAssembly assembly{.reference_rows = std::vector<std::size_t>(cell_count)};
+  ReservoirAssembly assembly;
   Reservoir& reservoir = assembly.reservoir;
   const auto resize_all = [&](auto&... tables) { (tables.resize(first_rows.back()), ...); };
   resize_all(reservoir.weights, reservoir.sample_counts, reservoir.relative_variances, reservoir.noise_costs,
-             reservoir.cells, reservoir.relative_keys, reservoir.dither_seeds, reservoir.origins, assembly.modulo_keys);
-  run_parallel(cell_count, [&](std::size_t cell) {
+             reservoir.cells, reservoir.relative_keys, reservoir.dither_seeds, reservoir.origins, assembly.modulo_keys,
+             assembly.sketch_costs);
+  for_each_cell([&](std::size_t cell) {
     std::size_t row = first_rows[cell];
-    float min_cost = 0;
-    for (const auto copies : get_entries(cell) | std::views::chunk_by(has_equal_values)) {
-      if (const float cost = merge_copies(copies, sites, random, row, assembly);
-          row == first_rows[cell] || cost < min_cost) {
-        min_cost = cost;
-        assembly.reference_rows[cell] = row;
-      }
-      ++row;
-    }
+    for (const auto copies : get_entries(cell) | std::views::chunk_by(has_equal_values))
+      merge_copies(copies, sites, random, row++, assembly);
   });
   return assembly;
 }

@@ -11,20 +11,20 @@
 
 namespace coreset {
 
-// The pages of one site's sample that a relay has received.
+// One site's sample of one slice.
 struct SiteHeaders {
-  // Throws kInvalidArgument, without effect, if `page` is malformed.
-  void append_page(const proto::SamplePage& page, std::size_t cell_count);
-
   std::vector<SampleHeader> headers;
   std::vector<double> weights;  // The rows' own.
 };
 
 struct ReservoirAssembly {
-  Reservoir reservoir;                     // Without points. All noise costs are 0.
-  std::vector<std::uint32_t> modulo_keys;  // Per row.
-  // Per non-empty cell, its row of lowest cost.
-  std::vector<std::size_t> reference_rows;
+  // Without points and anchors. All noise costs are 0, and the origins index the sites of the slice.
+  Reservoir reservoir;
+  // Per row.
+  Buffer<std::uint32_t> modulo_keys;
+  Buffer<Bfloat16> sketch_costs;
+  // Empty, or per row null or the bytes that its site has already sent. See RowFetch::keep_records.
+  std::vector<const char*> records;
 };
 
 // Merges equal rows, and orders them by cell. `random` chooses their representatives.

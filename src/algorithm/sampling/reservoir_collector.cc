@@ -1,184 +1,166 @@
 #include "algorithm/sampling/reservoir_collector.h"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
-#include "algorithm/plan/random_step.h"
+#include "algorithm/coreset/coreset_part.h"
 #include "algorithm/sampling/cell_factors.h"
-#include "base/bytes.h"
+#include "algorithm/sampling/sample_totals.h"
 #include "base/message.h"
 #include "base/parallel.h"
-#include "base/sketch.h"
-#include "codec/modulo_codec.h"
-#include "kernels/distance_lanes.h"
+#include "base/partition_digest.h"
+#include "base/value_scale.h"
 
 namespace coreset {
 namespace {
 
-constexpr float kUndecodedNoiseCost = -1;
-// Outliers and merged duplicates can take the other samples.
-constexpr double kDistinctRowShare = 0.75;
+// Covers everything but the slice on which a slice's bytes depend.
+std::string compute_plan_digest(const ReservoirInputs& inputs) {
+  const proto::JobSetup& job = inputs.setup.job();
+  std::string digests = compute_digest(
+      fmt::format("{} {} {} {} {} {} {}", job.dataset(), job.k(), job.epsilon(), job.seed(), job.dimension(),
+                  compute_value_scale(job.max_magnitude()), SamplingPlan(job).is_exact));
+  for (const proto::SamplingEntry& entry : inputs.log.get_entries())
+    digests += compute_digest(entry.SerializeAsString());
+  for (const proto::EncodedAnchors* anchors : {&inputs.predictions, &inputs.anchors.value()})
+    digests += compute_digest(anchors->SerializeAsString());
+  return compute_digest(digests);
+}
+
+// Equal contents that were ingested twice may be stored with other origins, and then have another sample.
+std::string make_slice_key(std::string plan_digest, const proto::Slice& slice) {
+  plan_digest += slice.digest();
+  for (const proto::SliceSite& site : slice.sites()) {
+    for (const std::uint32_t value : site.number_runs()) append_value(plan_digest, value);
+    append_value(plan_digest, std::uint32_t{0});
+  }
+  return compute_digest(plan_digest);
+}
+
+proto::ReservoirSummary make_failure(proto::ReservoirSummary::Outcome outcome) {
+  proto::ReservoirSummary summary;
+  summary.set_outcome(outcome);
+  return summary;
+}
 
 }  // namespace
 
-std::size_t estimate_reservoir_size_bytes(const proto::RegionSetup& setup) {
-  const SamplingPlan plan(setup.job());
-  double row_count = 0;
-  for (const proto::SiteVersion& version : setup.versions()) row_count += static_cast<double>(version.row_count());
-  const auto sample_size = static_cast<double>(plan.reservoir_row_count);
-  const double rate = sample_size / std::max({sample_size, row_count, static_cast<double>(setup.job().row_count())});
-  return static_cast<std::size_t>(kDistinctRowShare * rate * row_count) * plan.dimension * sizeof(float);
-}
-
-ReservoirCollector::ReservoirCollector(const proto::RegionSetup& setup, const proto::SamplingRates& rates)
-    : plan_(setup.job()),
-      seed_(setup.job().seed()),
-      region_index_(setup.region_index()),
-      cell_count_(rates.cell_rates().size() / sizeof(std::uint16_t)) {
-  for (const proto::SiteVersion& version : setup.versions()) {
-    max_header_counts_.push_back(std::min<std::uint64_t>(plan_.page_header_count, version.row_count()));
+ReservoirCollector::ReservoirCollector(ReservoirInputs inputs, SliceCache& cache)
+    : sample_{.inputs = std::move(inputs)},
+      job_(sample_.inputs.setup.job()),
+      cache_(cache),
+      slices_(sample_.inputs.slices.slices_size()) {
+  if (sample_.inputs.anchors) open_stored_slices();
+  std::vector<const proto::Slice*> missing;
+  for (std::size_t index = 0; index < slices_.size(); ++index) {
+    if (slices_[index].encoded) continue;
+    listed_indexes_.push_back(index);
+    missing.push_back(&sample_.inputs.slices.slices(static_cast<int>(index)));
   }
+  listing_.emplace(sample_.inputs.setup, missing, sample_.inputs.log.get_cell_count());
 }
 
-void ReservoirCollector::fetch_headers(SiteChannel& sites, PrefaultedMemory& memory) {
-  headers_.resize(sites.get_site_count());
-  sites.fill_slots(header_slots_, [&](std::size_t site) {
-    proto::SamplingRequest request;
-    proto::SamplePage page;
-    do {
-      request.set_first_sample_index(static_cast<std::uint32_t>(headers_[site].headers.size()));
-      const std::uint64_t max_reply_bytes = (max_header_counts_[site] + 1) * (sizeof(SampleHeader) + sizeof(double));
-      page = parse_message<proto::SamplePage>(sites.call_site(site, request, max_reply_bytes));
-      headers_[site].append_page(page, cell_count_);
-    } while (headers_[site].headers.size() < page.sample_size());
-    return std::string();
-  });
-  assembly_ = assemble_reservoir(headers_, cell_count_, RandomStream{seed_, kChooseRepresentatives, region_index_});
-  headers_.clear();
-  Reservoir& reservoir = assembly_.reservoir;
-  points_ = Matrix(reservoir.cells.size(), plan_.dimension);
-  memory.move_pages_to(std::as_writable_bytes(points_.get_mutable_view().get_values()));
+void ReservoirCollector::load_slice(std::size_t index, SliceCache::Contents contents) {
+  if (contents.bytes.empty()) return;
+  auto& [encoded, totals] = slices_[index];
+  encoded = open_slice(sample_.slice_keys[index], sample_.anchors, contents.bytes, std::move(contents.owner));
+  if (encoded) totals = parse_message<proto::ReservoirTotals>(encoded->totals);
 }
 
-template <typename StorePage>
-void ReservoirCollector::fetch_streams(SiteChannel& sites, bool is_exact, const StorePage& store_page) {
-  const std::size_t row_size_bytes =
-      is_exact ? plan_.dimension * sizeof(float) : ModuloCodec::get_row_size_bytes(plan_.dimension, plan_.bit_count);
-  sites.run_streams(streams_, [&](std::size_t stream_index) {
-    auto& [site, pending_rows] = streams_[stream_index];
-    while (!pending_rows.empty()) {
-      const auto rows = std::span(pending_rows).last(std::min(plan_.page_row_count, pending_rows.size()));
-      proto::SamplingRequest request;
-      request.mutable_rows()->set_is_exact(is_exact);
-      for (const std::uint32_t row : rows)
-        request.mutable_rows()->add_sample_indexes(assembly_.reservoir.origins[row].sample_index);
-      const std::string bytes = sites.call_site(site, request, rows.size() * row_size_bytes);
-      check_argument(bytes.size() == rows.size() * row_size_bytes,
-                     "cannot use the sampled rows of site_index={}: size_bytes={}, expected {} (row_count={})", site,
-                     bytes.size(), rows.size() * row_size_bytes, rows.size());
-      store_page(rows, bytes);
-      pending_rows.resize(pending_rows.size() - rows.size());
-    }
-  });
-  streams_.clear();
+void ReservoirCollector::open_stored_slices() {
+  const ReservoirInputs& inputs = sample_.inputs;
+  sample_.anchors =
+      decode_anchors(inputs.anchors.value(), job_.dimension(), decode_anchors(inputs.predictions, job_.dimension()));
+  const std::string plan_digest = compute_plan_digest(inputs);
+  for (const proto::Slice& slice : inputs.slices.slices())
+    sample_.slice_keys.push_back(make_slice_key(plan_digest, slice));
+  run_parallel(slices_.size(),
+               [&](std::size_t index) { load_slice(index, cache_.open_slice(sample_.slice_keys[index])); });
+  for (const SliceState& slice : slices_) stored_failure_count_ += slice.totals.undecoded_row_count();
 }
 
-void ReservoirCollector::fetch_exact_rows(SiteChannel& sites) {
-  fetch_streams(sites, /*is_exact=*/true, [&](std::span<const std::uint32_t> rows, std::string_view bytes) {
-    ByteReader reader(bytes, "sampled rows");
-    for (const std::uint32_t row : rows) {
-      reader.read_values(points_.get_row(row));
-      assembly_.reservoir.noise_costs[row] = 0;
-    }
-  });
+ByteSink ReservoirCollector::start_slice(const MissingSlice& slice) { return cache_.create_slice(slice.key); }
+
+void ReservoirCollector::commit_slice(const MissingSlice& slice) {
+  load_slice(slice.index, cache_.commit_slice());
+  if (!slices_[slice.index].encoded)
+    throw Error(ErrorCode::kUnavailable, "cannot read back slice_index={}, which the relay has just stored",
+                slice.index);
 }
 
-void ReservoirCollector::fetch_coded_rows(SiteChannel& sites) {
-  Reservoir& reservoir = assembly_.reservoir;
-  const ModuloCodec codec(plan_.dimension, plan_.bit_count, seed_);
-  std::vector<std::vector<double>> prepared_references(cell_count_);
-  run_parallel(cell_count_, [&](std::size_t cell) {
-    const std::size_t row = assembly_.reference_rows[cell];
-    if (row < reservoir.cells.size() && reservoir.cells[row] == cell) {
-      prepared_references[cell] = codec.prepare_reference(points_.get_row(row));
-    }
-  });
-  // A page's rows are scattered over the reservoir, so each load is issued well before its use.
-  fetch_streams(sites, /*is_exact=*/false, [&](std::span<const std::uint32_t> rows, std::string_view bytes) {
-    Buffer<std::uint32_t> cells(rows.size());
-    Buffer<std::uint32_t> keys(rows.size());
-    Buffer<float> noise_costs(rows.size());
-    for (std::size_t index = 0; index < rows.size(); ++index) {
-      cells[index] = reservoir.cells[rows[index]];
-      keys[index] = assembly_.modulo_keys[rows[index]];
-    }
-    const auto get_reference = [&](std::size_t index) {
-      return points_.get_row(assembly_.reference_rows[cells[index]]);
-    };
-    const std::size_t row_size_bytes = bytes.size() / rows.size();
-    for (std::size_t index = 0; index < rows.size(); ++index) {
-      const std::size_t next_index = std::min(index + 1, rows.size() - 1);
-      prefetch_values<double>(prepared_references[cells[next_index]]);
-      prefetch_values<float>(get_reference(next_index));
-      prefetch_values<float>(points_.get_row(rows[next_index]));
-      const std::optional<float> noise_cost =
-          codec.decode_row(bytes.substr(index * row_size_bytes, row_size_bytes), keys[index], get_reference(index),
-                           prepared_references[cells[index]], points_.get_row(rows[index]));
-      noise_costs[index] = noise_cost.value_or(kUndecodedNoiseCost);
-    }
-    for (std::size_t index = 0; index < rows.size(); ++index) reservoir.noise_costs[rows[index]] = noise_costs[index];
-  });
-  const std::size_t failure_count = std::ranges::count(reservoir.noise_costs, kUndecodedNoiseCost);
-  check_argument(
-      failure_count <= plan_.max_resend_count,
-      "cannot sample accurately: {} of {} sampled rows differ from their neighbors only in digits that their "
-      "sketches do not resolve; remove fill values and ID columns, subtract large offsets from the columns, "
-      "or use --standardize",
-      failure_count, reservoir.cells.size());
+void ReservoirCollector::list_rows(SiteChannel& sites) {
+  listed_slices_ = listing_.value().fetch_headers(sites);
+  for (const auto [index, listed] : std::views::zip(listed_indexes_, *listed_slices_))
+    *slices_[index].totals.mutable_sample_sizes() = listed.totals.sample_sizes();
+  sample_.directory = SampleDirectory(sites.get_site_count());
+  for (const auto [slice, state] : std::views::zip(sample_.inputs.slices.slices(), slices_))
+    sample_.directory.add_slice(slice, state.totals.sample_sizes());
 }
 
-// Only exact rows can count: the modulo code fails long before a float64 projection does. A row that was sampled twice
-// stands for its own copies, which no rounding can hide.
-double ReservoirCollector::estimate_sketch_rounding_cost() const {
-  if (plan_.dimension <= kSketchDimension) return 0;
-  const Reservoir& reservoir = assembly_.reservoir;
-  double cost = 0;
-  for (std::size_t row = 0; row < reservoir.cells.size(); ++row) {
-    if (reservoir.noise_costs[row] > 0 || reservoir.sample_counts[row] > 1) continue;
-    double squared_norm = 0;
-    for (const double value : points_.get_row(row)) squared_norm += value * value;
-    cost += reservoir.weights[row] * reservoir.relative_variances[row] * squared_norm;
+bool ReservoirCollector::plan_anchors(SiteChannel& sites) {
+  if (!pilot_fetch_)
+    pilot_fetch_.emplace(job_, sample_.directory, listed_slices_.value(), sample_.inputs.log.get_cell_count(),
+                         pilot_records_);
+  const Pilot* pilot = pilot_fetch_->fetch_pilot(sites);
+  if (pilot == nullptr) return false;
+  sample_.inputs.anchors =
+      compute_anchors(*pilot, decode_anchors(sample_.inputs.predictions, job_.dimension()), JobPlan(job_).error_budget);
+  pilot_fetch_.reset();
+  open_stored_slices();
+  return true;
+}
+
+bool ReservoirCollector::fetch_slices(SiteChannel& sites) {
+  const std::uint64_t max_failure_count = SamplingPlan(job_).max_resend_count;
+  if (stored_failure_count_ > max_failure_count) return false;
+  if (!slice_fetch_) {
+    std::vector<MissingSlice> missing;
+    for (auto [index, listed] : std::views::zip(listed_indexes_, listed_slices_.value())) {
+      if (!slices_[index].encoded) missing.push_back({index, sample_.slice_keys[index], std::move(listed)});
+    }
+    listed_slices_->clear();
+    slice_fetch_.emplace(job_, sample_.inputs.log, sample_.directory, sample_.anchors, std::move(missing),
+                         static_cast<SliceOutput&>(*this));
   }
-  return cost * 0x1p-106 * static_cast<double>(plan_.dimension);
+  return slice_fetch_->fetch_slices(sites, max_failure_count - stored_failure_count_);
 }
 
-Reservoir ReservoirCollector::collect_reservoir(SiteChannel& sites, PrefaultedMemory& memory) {
-  const Reservoir& reservoir = assembly_.reservoir;
-  const auto start_phase = [&](Phase phase, const std::function<bool(std::size_t)>& is_requested) {
-    streams_ = plan_row_streams(reservoir.origins, plan_.page_row_count, is_requested);
-    phase_ = phase;
-  };
-  const auto is_exact = [&](std::size_t row) {
-    return plan_.is_exact || row == assembly_.reference_rows[reservoir.cells[row]] ||
-           reservoir.sample_counts[row] >= kHeavySampleCount;
-  };
-  if (phase_ == Phase::kHeaders) {
-    fetch_headers(sites, memory);
-    start_phase(Phase::kExactRows, is_exact);
+proto::ReservoirSummary ReservoirCollector::open_sample() {
+  slice_fetch_.reset();
+  pilot_records_ = Buffer<char>();
+  TotalsSum sum(sample_.inputs.log.get_cell_count());
+  std::vector<EncodedSlice> encoded;
+  for (SliceState& slice : slices_) {
+    sum.add_totals(slice.totals);
+    encoded.push_back(std::move(slice.encoded.value()));
   }
-  if (phase_ == Phase::kExactRows) {
-    fetch_exact_rows(sites);
-    start_phase(Phase::kCodedRows, std::not_fn(is_exact));
+  slices_.clear();
+  Reservoir& reservoir = sample_.reservoir = open_reservoir(encoded, sample_.anchors);
+  run_parallel(encoded.size(), [&](std::size_t slice) {
+    for (std::size_t row = reservoir.slice_offsets[slice]; row < reservoir.slice_offsets[slice + 1]; ++row)
+      reservoir.origins[row] = sample_.directory.locate_row(slice, reservoir.origins[row]);
+  });
+  proto::ReservoirSummary summary = summarize_cell_weights(reservoir, sum.cell_weights.size());
+  *summary.mutable_totals() = sum.encode_totals();
+  summary.set_read_size_bytes(listing_.value().get_read_size_bytes());
+  return summary;
+}
+
+proto::ReservoirSummary ReservoirCollector::collect_reservoir(SiteChannel& sites,
+                                                              const proto::CollectRequest& request) {
+  if (!listed_slices_) {
+    sample_size_ = listing_.value().fetch_totals(sites);
+    for (const SliceState& slice : slices_) sample_size_ += slice.totals.sample().sample_size();
   }
-  if (phase_ == Phase::kCodedRows) {
-    if (!plan_.is_exact) fetch_coded_rows(sites);
-    start_phase(Phase::kResentRows, [&](std::size_t row) { return reservoir.noise_costs[row] == kUndecodedNoiseCost; });
+  if (request.has_max_sample_size() && sample_size_ > request.max_sample_size())
+    return make_failure(proto::ReservoirSummary::SAMPLE_TOO_LARGE);
+  if (!summary_) {
+    if (!listed_slices_) list_rows(sites);
+    const bool is_decoded = (sample_.inputs.anchors || plan_anchors(sites)) && fetch_slices(sites);
+    summary_ = is_decoded ? open_sample() : make_failure(proto::ReservoirSummary::TOO_MANY_UNDECODED_ROWS);
   }
-  fetch_exact_rows(sites);
-  summary_ = summarize_cell_weights(assembly_.reservoir, cell_count_);
-  summary_->set_sketch_rounding_cost(estimate_sketch_rounding_cost());
-  assembly_.reservoir.points = std::move(points_);
-  return std::exchange(assembly_, {}).reservoir;
+  return *summary_;
 }
 
 }  // namespace coreset

@@ -2,57 +2,101 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <memory>
 #include <optional>
+#include <string>
+#include <string_view>
 #include <vector>
 
-#include "algorithm/plan/sampling_plan.h"
-#include "algorithm/sampling/reservoir_assembly.h"
-#include "algorithm/sampling/site_channel.h"
-#include "base/prefaulted_memory.h"
-#include "proto/setup.pb.h"
+#include "algorithm/reservoir/slice_reader.h"
+#include "algorithm/sampling/pilot_fetch.h"
+#include "algorithm/sampling/slice_fetch.h"
+#include "proto/result.pb.h"
 
 namespace coreset {
 
-// Returns a low estimate of the size of a region's reservoir rows, from its share of all rows.
-[[nodiscard]] std::size_t estimate_reservoir_size_bytes(const proto::RegionSetup& setup);
-
-// Fetches a region's reservoir from its sites: first all headers, which give each distinct row its index, then each
-// cell's reference row exactly, then the other rows' codes, and last the rows that failed to decode. Not thread-safe.
-class ReservoirCollector {
+// The relay's store, as one job sees it. One slice is written at a time.
+class SliceCache {
  public:
-  ReservoirCollector(const proto::RegionSetup& setup, const proto::SamplingRates& rates);
+  struct Contents {
+    std::string_view bytes;  // Empty if the slice is missing.
+    std::shared_ptr<const void> owner;
+  };
 
-  // If `sites` throws, the next call continues from the rows received. May succeed only once.
-  // Throws kInvalidArgument if too many rows cannot be decoded.
-  [[nodiscard]] Reservoir collect_reservoir(SiteChannel& sites, PrefaultedMemory& memory);
+  virtual ~SliceCache() = default;
 
-  [[nodiscard]] std::size_t get_cell_count() const { return cell_count_; }
-  // Requires a collected reservoir.
-  [[nodiscard]] const proto::ReservoirSummary& get_summary() const { return summary_.value(); }
+  // Thread-safe.
+  [[nodiscard]] virtual Contents open_slice(const std::string& key) = 0;
+  [[nodiscard]] virtual ByteSink create_slice(const std::string& key) = 0;
+  [[nodiscard]] virtual Contents commit_slice() = 0;
+};
+
+// What a relay's log says about its reservoir.
+struct ReservoirInputs {
+  proto::RegionSetup setup;
+  SamplingLog log;
+  proto::SliceList slices;
+  // The centers from which the job that makes the plan starts. The first anchors are differences from them.
+  proto::EncodedAnchors predictions;
+  // Absent unless the plan is inherited.
+  std::optional<proto::EncodedAnchors> anchors;
+};
+
+struct RegionSample {
+  ReservoirInputs inputs;  // With the anchors.
+  Matrix anchors;          // Empty if the reservoir of a new plan is.
+  // Its origins are those of `directory` within the job.
+  Reservoir reservoir;
+  SampleDirectory directory;
+  std::vector<std::string> slice_keys;  // In the SliceCache.
+};
+
+// Builds a region's reservoir: computes the anchors from a pilot unless they are inherited, and fetches the slices that
+// the cache lacks. The result does not depend on the cache. Not thread-safe.
+class ReservoirCollector : private SliceOutput {
+ public:
+  // `cache` must outlive the object.
+  ReservoirCollector(ReservoirInputs inputs, SliceCache& cache);
+  ReservoirCollector(const ReservoirCollector&) = delete;
+  ReservoirCollector& operator=(const ReservoirCollector&) = delete;
+
+  // If `sites` throws, the next call continues from what was received. After another exception the object is unusable.
+  [[nodiscard]] proto::ReservoirSummary collect_reservoir(SiteChannel& sites, const proto::CollectRequest& request);
+
+  // Requires a summary whose outcome is COLLECTED.
+  [[nodiscard]] RegionSample& get_sample() { return sample_; }
 
  private:
-  enum class Phase : std::uint8_t { kHeaders, kExactRows, kCodedRows, kResentRows };
+  struct SliceState {
+    std::optional<EncodedSlice> encoded;
+    proto::ReservoirTotals totals;
+  };
 
-  void fetch_headers(SiteChannel& sites, PrefaultedMemory& memory);
-  // Requests the rows of `streams_`, and calls store_page(rows, bytes) for each page, concurrently.
-  template <typename StorePage>
-  void fetch_streams(SiteChannel& sites, bool is_exact, const StorePage& store_page);
-  void fetch_exact_rows(SiteChannel& sites);
-  void fetch_coded_rows(SiteChannel& sites);
-  [[nodiscard]] double estimate_sketch_rounding_cost() const;
+  [[nodiscard]] ByteSink start_slice(const MissingSlice& slice) override;
+  void commit_slice(const MissingSlice& slice) override;
 
-  SamplingPlan plan_;
-  std::uint64_t seed_;
-  std::uint32_t region_index_;
-  std::size_t cell_count_;
-  std::vector<std::uint64_t> max_header_counts_;  // In one page of each site.
+  void load_slice(std::size_t index, SliceCache::Contents contents);
+  // Decodes the anchors, which complete the slices' keys.
+  void open_stored_slices();
+  void list_rows(SiteChannel& sites);
+  [[nodiscard]] bool plan_anchors(SiteChannel& sites);
+  [[nodiscard]] bool fetch_slices(SiteChannel& sites);
+  [[nodiscard]] proto::ReservoirSummary open_sample();
 
-  std::vector<SiteHeaders> headers_;
-  SiteSlots header_slots_;
-  Phase phase_ = Phase::kHeaders;
-  ReservoirAssembly assembly_;
-  Matrix points_;
-  std::vector<RowStream> streams_;  // The reservoir rows that the phase has yet to receive.
+  RegionSample sample_;
+  const proto::JobSetup& job_;
+  SliceCache& cache_;
+  std::vector<SliceState> slices_;
+
+  // The state of each stage, in their order.
+  std::vector<std::size_t> listed_indexes_;
+  std::optional<SampleListing> listing_;
+  std::uint64_t sample_size_ = 0;
+  std::optional<std::vector<ListedSlice>> listed_slices_;
+  Buffer<char> pilot_records_;
+  std::optional<PilotFetch> pilot_fetch_;
+  std::uint64_t stored_failure_count_ = 0;
+  std::optional<SliceFetch> slice_fetch_;
   std::optional<proto::ReservoirSummary> summary_;
 };
 

@@ -75,6 +75,10 @@ ColumnSums sum_columns(const proto::JobSetup& job, const MeasureOutcome& measure
 
 }  // namespace
 
+double estimate_rounding_cost(const proto::JobSetup& job, const MeasureOutcome& measured) {
+  return std::ranges::fold_left(sum_columns(job, measured).squared_errors, 0.0, std::plus());
+}
+
 RoundingOutcome check_rounding_errors(const proto::JobSetup& job, const MeasureOutcome& measured,
                                       const ReservoirOutcome& sampled, double cost) {
   check_argument(sampled.sketch_rounding_cost <= kMaxSketchRoundingShare * cost || !sampled.has_shared_cell,

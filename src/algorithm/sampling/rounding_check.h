@@ -11,6 +11,9 @@ struct RoundingOutcome {
   bool is_exact_fit = false;
 };
 
+// Returns RoundingOutcome::rounding_cost.
+[[nodiscard]] double estimate_rounding_cost(const proto::JobSetup& job, const MeasureOutcome& measured);
+
 // Throws kInvalidArgument, naming the cause, unless the fit is exact, or the rounding errors of the rows and of their
 // sketches are small against `cost`.
 RoundingOutcome check_rounding_errors(const proto::JobSetup& job, const MeasureOutcome& measured,

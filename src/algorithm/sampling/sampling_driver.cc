@@ -7,9 +7,12 @@
 #include <numeric>
 #include <ranges>
 
+#include "algorithm/plan/stale_plan.h"
 #include "algorithm/sampling/cell_factors.h"
 #include "algorithm/sampling/measurement.h"
 #include "algorithm/sampling/region_totals.h"
+#include "algorithm/sampling/sample_totals.h"
+#include "algorithm/sampling/sampling_log.h"
 #include "algorithm/sampling/sensitivity.h"
 #include "algorithm/seeding/seeding.h"
 #include "base/message.h"
@@ -75,16 +78,16 @@ class SamplingDriver {
         reservoir_size_(static_cast<double>(plan_.reservoir_row_count)),
         cost_scale_(compute_value_scale(job.max_magnitude()) * compute_value_scale(job.max_magnitude())) {}
 
-  ReservoirOutcome run_steps() {
+  ReservoirOutcome make_plan(std::span<const RegionPartitions> partitions) {
     proto::SamplingEntry entry;
     *entry.mutable_index_plan() = index_plan_;
-    regions_.append_entry(entry);
+    append_entry(entry);
     raise_depth(can_create_zero_vectors(measurement_, index_plan_.transform()) ? kAllRows
                                                                                : kFirstDepth * reservoir_size_);
     draw_seeds();
     CellCountSums counts = count_cells();
     double seeded_cost = counts.compute_cost();
-    while (raise_depth(compute_cost_depth(counts)) ||
+    while (raise_depth(compute_cost_depth(counts.compute_cost())) ||
            raise_depth(send_rates(compute_sampling_rates(counts, index_plan_, reservoir_size_)))) {
       counts = count_cells();
       if (counts.compute_cost() <= kMaxCostGrowth * seeded_cost) continue;
@@ -92,15 +95,101 @@ class SamplingDriver {
       counts = count_cells();
       seeded_cost = counts.compute_cost();
     }
-    count_rows(counts);
-    outcome_.mean_cost = counts.compute_cost() / outcome_.total_weight;
-    check_underflow();
-    regions_.reserve_reservoirs(fill_reservoirs(counts), outcome_.mean_cost);
-    collect_reservoirs(counts);
+    count_rows(counts.weights, counts.zero_vector_count);
+    proto::ReservoirPlan& plan = outcome_.plan;
+    plan.set_mean_cost(counts.compute_cost() / outcome_.total_weight);
+    if (separated_seed_count_ <= job_.k() && plan.mean_cost() > 0 && is_underflow(plan.mean_cost()))
+      throw_underflow_error(job_.max_magnitude(), job_.k());
+    const std::vector<double> sample_sizes = fill_reservoirs(counts);
+    plan.set_min_slice_share(choose_min_slice_share(counts, std::reduce(sample_sizes.begin(), sample_sizes.end())));
+    outcome_.slices = divide_into_slices(partitions, {}, plan.min_slice_share());
+    regions_.prepare_reservoirs(outcome_.slices, sample_sizes, plan.mean_cost());
+
+    const auto summaries = collect_reservoirs(std::vector<proto::CollectRequest>(partitions.size()));
+    for (const proto::ReservoirSummary& summary : summaries) {
+      check_argument(summary.outcome() == proto::ReservoirSummary::COLLECTED,
+                     "cannot sample accurately: over {} sampled rows of one region differ from their neighbors only in "
+                     "digits that their sketches do not resolve; remove fill values and ID columns, subtract large "
+                     "offsets from the columns, or use --standardize",
+                     plan_.max_resend_count);
+      plan.add_sample_sizes(summary.totals().sample().sample_size());
+    }
+    describe_reservoirs(summaries, sum_totals(summaries));
+    outcome_.seeding.set_read_size_bytes(counts.read_size_bytes);
+    *plan.mutable_job() = job_;
+    plan.mutable_entries()->Assign(log_.get_entries().begin(), log_.get_entries().end());
+    plan.set_seed_count(outcome_.seeding.seed_count());
+    return outcome_;
+  }
+
+  ReservoirOutcome inherit_plan(std::span<const RegionPartitions> partitions, const proto::StoredPlan& earlier) {
+    const proto::ReservoirPlan& plan = outcome_.plan = earlier.plan();
+    for (const proto::SamplingEntry& entry : plan.entries()) append_entry(entry);
+    depth_ = log_.get_depth();
+    outcome_.seeding.set_seed_count(plan.seed_count());
+    outcome_.slices =
+        divide_into_slices(partitions, std::vector(std::from_range, earlier.regions()), plan.min_slice_share());
+    const std::vector<double> sample_sizes(std::from_range, plan.sample_sizes());
+    regions_.prepare_reservoirs(outcome_.slices, sample_sizes, plan.mean_cost());
+
+    const double planned_size = std::reduce(sample_sizes.begin(), sample_sizes.end());
+    std::vector<proto::CollectRequest> requests(partitions.size());
+    for (auto [request, size] : std::views::zip(requests, sample_sizes)) {
+      // A small region may grow by more. One whose sample was empty has no anchors.
+      const double slack = (kMaxPlanGrowth - 1) * planned_size / static_cast<double>(requests.size());
+      request.set_max_sample_size(size > 0 ? static_cast<std::uint64_t>(kMaxPlanGrowth * size + slack) : 0);
+    }
+    const auto summaries = collect_reservoirs(requests);
+    for (const auto [summary, region] : std::views::zip(summaries, partitions)) {
+      if (summary.outcome() == proto::ReservoirSummary::SAMPLE_TOO_LARGE)
+        throw StalePlan(fmt::format("the reservoir of region={} has outgrown the plan", region.region));
+      if (summary.outcome() != proto::ReservoirSummary::COLLECTED)
+        throw StalePlan(fmt::format("many rows of region={} are far from its anchors", region.region));
+      outcome_.seeding.set_read_size_bytes(outcome_.seeding.read_size_bytes() + summary.read_size_bytes());
+      outcome_.forecasts.push_back(parse_message<proto::CoresetOutcome>(summary.forecast()));
+    }
+    const TotalsSum sum = sum_totals(summaries);
+    describe_reservoirs(summaries, sum);
+    check_inherited_sample(sum.totals.sample(), planned_size);
     return outcome_;
   }
 
  private:
+  // Whether k centers may leave only costs that underflow. The solver refuses jobs near the limit.
+  static bool is_underflow(double mean_cost) { return mean_cost < compute_min_resolved_cost(1); }
+
+  void append_entry(const proto::SamplingEntry& entry) {
+    log_.append_entry(entry);
+    regions_.append_entry(entry);
+  }
+
+  // Repeats the tests that the plan passed when it was made, with some slack.
+  void check_inherited_sample(const proto::SampleTotals& totals, double planned_size) const {
+    if (is_underflow(totals.cost() / outcome_.total_weight) || is_underflow(outcome_.plan.mean_cost()))
+      throw StalePlan("the seeds leave no cost by which to sample");
+    if (compute_cost_depth(totals.cost()) > kMaxPlanGrowth * depth_)
+      throw StalePlan("the clusters have become too tight for the depth");
+    if (totals.added_variance() > kMaxPlanGrowth * kMaxAddedVariance * reservoir_size_)
+      throw StalePlan("the index sample adds too much variance at the depth");
+    const double size_ratio = static_cast<double>(totals.sample_size()) / planned_size;
+    if (size_ratio > kMaxPlanGrowth || size_ratio < 1 / kMaxPlanGrowth)
+      throw StalePlan(fmt::format("the reservoir has {:.2f} times the planned rows", size_ratio));
+  }
+
+  // Equal rows merge only within a slice, so data with few distinct rows, or a reservoir that travels whole, has one.
+  // Each site sends its cells' totals per slice, and those of a deep read must fit the byte budget.
+  [[nodiscard]] double choose_min_slice_share(const CellCountSums& counts, double sample_size) const {
+    const std::vector<std::size_t> site_counts = regions_.list_site_counts();
+    if (counts.compute_cost() == 0 ||
+        JobPlan(job_).is_reservoir_sent_whole(static_cast<std::uint64_t>(sample_size), site_counts.size()))
+      return 1;
+    const double max_total_count = kMaxTotalsPerRow * reservoir_size_ / kMaxPlanGrowth;
+    if (static_cast<double>(counts.index_row_count) <= max_total_count) return kMinSliceShare;
+    const auto slice_total_count =
+        static_cast<double>(std::reduce(site_counts.begin(), site_counts.end()) * counts.weights.size());
+    return std::clamp(2 * slice_total_count / max_total_count, kMinSliceShare, 1.0);
+  }
+
   // Doubles the depth until it reaches `min_depth`. Returns whether it has changed.
   bool raise_depth(double min_depth) {
     if (depth_ >= min_depth) return false;
@@ -110,21 +199,20 @@ class SamplingDriver {
     if (depth_ >= row_count) depth_ = kAllRows;
     proto::SamplingEntry entry;
     entry.set_depth(depth_);
-    regions_.append_entry(entry);
+    append_entry(entry);
     return true;
   }
 
   // Scores follow the cost around the mean. They overstate an ordinary row's importance by the ratio of that cost to
   // the cells', and so hide a stray row beside tight clusters unless the depth makes up for it.
-  [[nodiscard]] double compute_cost_depth(const CellCountSums& counts) const {
-    const double cost = counts.compute_cost();
+  [[nodiscard]] double compute_cost_depth(double cost) const {
     return cost > 0 ? reservoir_size_ * index_plan_.inlier_cost() * cost_scale_ / cost : kAllRows;
   }
 
   void append_rates() {
     proto::SamplingEntry entry;
     *entry.mutable_rates() = rates_;
-    regions_.append_entry(entry);
+    append_entry(entry);
   }
 
   // Returns the depth at which the index sample adds little variance at these rates.
@@ -197,7 +285,7 @@ class SamplingDriver {
     LazySeeding seeding(plan_.seeding, std::reduce(site_counts.begin(), site_counts.end()), first_seed, cost_scale_);
     proto::SamplingEntry entry;
     entry.set_first_seed(encode_exact_sketch(first_seed));
-    regions_.append_entry(entry);
+    append_entry(entry);
     proto::SeedingStatistics& statistics = outcome_.seeding;
     while (!seeding.is_done()) {
       std::vector<proto::SamplingRequest> requests;
@@ -213,7 +301,7 @@ class SamplingDriver {
       }
       statistics.set_site_request_count(statistics.site_request_count() + replies.size());
       entry.set_seeds(seeding.finish_round(replies));
-      if (!entry.seeds().empty()) regions_.append_entry(entry);
+      if (!entry.seeds().empty()) append_entry(entry);
     }
     separated_seed_count_ = seeding.get_separated_seed_count();
     statistics.set_seed_count(seeding.get_seeds().size());
@@ -227,11 +315,10 @@ class SamplingDriver {
     return total;
   }
 
-  void count_rows(const CellCountSums& counts) {
+  void count_rows(std::span<const double> cell_weights, std::uint64_t zero_vector_count) {
     const proto::RowTransform& transform = index_plan_.transform();
-    std::uint64_t zero_vector_count = counts.zero_vector_count;
     if (depth_ == kAllRows) {
-      outcome_.total_weight = std::accumulate(counts.weights.begin(), counts.weights.end(), 0.0);
+      outcome_.total_weight = std::accumulate(cell_weights.begin(), cell_weights.end(), 0.0);
     } else {
       outcome_.total_weight = compute_total_weight(measurement_, transform);
       if (transform.should_normalize() && transform.means().empty())
@@ -239,30 +326,32 @@ class SamplingDriver {
     }
     check_row_count(job_, zero_vector_count);
     outcome_.row_count = job_.row_count() - zero_vector_count;
-    outcome_.seeding.set_index_row_count(counts.index_row_count);
-    outcome_.seeding.set_read_size_bytes(counts.read_size_bytes);
   }
 
-  // Refuses, before rows are sampled, a job in which k centers leave only costs that underflow. The solver refuses
-  // those near the limit.
-  void check_underflow() const {
-    if (separated_seed_count_ <= job_.k() && outcome_.mean_cost > 0 &&
-        outcome_.mean_cost < compute_min_resolved_cost(1))
-      throw_underflow_error(job_.max_magnitude(), job_.k());
+  std::vector<proto::ReservoirSummary> collect_reservoirs(std::span<const proto::CollectRequest> limits) {
+    std::vector<proto::SamplingRequest> requests(limits.size());
+    for (auto [request, limit] : std::views::zip(requests, limits)) *request.mutable_collect() = limit;
+    return {std::from_range,
+            regions_.call_regions(requests) | std::views::transform(parse_message<proto::ReservoirSummary>)};
   }
 
-  void collect_reservoirs(const CellCountSums& counts) {
-    const auto summaries = call_all<proto::ReservoirSummary>(regions_, &proto::SamplingRequest::set_collect);
-    outcome_.cell_factors = compute_cell_factors(counts.weights, outcome_.total_weight, summaries, has_weights());
+  [[nodiscard]] TotalsSum sum_totals(std::span<const proto::ReservoirSummary> summaries) const {
+    TotalsSum sum(outcome_.seeding.seed_count());
+    for (const proto::ReservoirSummary& summary : summaries) sum.add_totals(summary.totals());
+    return sum;
+  }
+
+  void describe_reservoirs(std::span<const proto::ReservoirSummary> summaries, const TotalsSum& sum) {
+    const proto::SampleTotals& sample = sum.totals.sample();
+    count_rows(sum.cell_weights, sample.zero_vector_count());
+    outcome_.seeding.set_index_row_count(sample.index_row_count());
+    outcome_.cell_factors =
+        compute_cell_factors(sum.cell_weights, outcome_.total_weight, summaries, sample.has_weights());
+    outcome_.sketch_rounding_cost = sum.totals.sketch_rounding_cost() / cost_scale_;
+    outcome_.has_shared_cell = sum.totals.has_shared_cell();
     for (const proto::ReservoirSummary& summary : summaries) {
       outcome_.region_row_counts.push_back(summary.row_count());
       outcome_.reservoir_row_count += summary.row_count();
-      outcome_.sketch_rounding_cost += summary.sketch_rounding_cost() / cost_scale_;
-      std::uint64_t nonempty_count = 0;
-      for (int cell = 0; cell < summary.certain_weights_size(); ++cell) {
-        nonempty_count += summary.certain_weights(cell) + summary.uncertain_weights(cell) > 0 ? 1 : 0;
-      }
-      outcome_.has_shared_cell |= summary.row_count() > nonempty_count;
     }
   }
 
@@ -275,6 +364,7 @@ class SamplingDriver {
   double cost_scale_;
   double depth_ = 0;  // In rows.
   std::size_t separated_seed_count_ = 0;
+  SamplingLog log_;
   proto::SamplingRates rates_;
   std::vector<proto::DepthCheck> depth_checks_;  // Per region, at rates_.
   ReservoirOutcome outcome_;
@@ -306,8 +396,14 @@ MeasureOutcome measure_rows(RegionChannel& regions, const proto::JobSetup& job,
   return outcome;
 }
 
-ReservoirOutcome sample_reservoirs(RegionChannel& regions, const proto::JobSetup& job, const MeasureOutcome& measured) {
-  return SamplingDriver(regions, job, measured).run_steps();
+ReservoirOutcome sample_reservoirs(RegionChannel& regions, const proto::JobSetup& job, const MeasureOutcome& measured,
+                                   std::span<const RegionPartitions> partitions) {
+  return SamplingDriver(regions, job, measured).make_plan(partitions);
+}
+
+ReservoirOutcome inherit_reservoirs(RegionChannel& regions, const proto::JobSetup& job, const MeasureOutcome& measured,
+                                    std::span<const RegionPartitions> partitions, const proto::StoredPlan& earlier) {
+  return SamplingDriver(regions, job, measured).inherit_plan(partitions, earlier);
 }
 
 }  // namespace coreset

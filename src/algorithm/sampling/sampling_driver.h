@@ -6,6 +6,10 @@
 #include <string>
 #include <vector>
 
+#include "algorithm/plan/slices.h"
+#include "proto/coreset.pb.h"
+#include "proto/plan.pb.h"
+#include "proto/result.pb.h"
 #include "proto/sampling.pb.h"
 #include "proto/setup.pb.h"
 
@@ -26,8 +30,9 @@ class RegionChannel {
   // Sends requests[region] to each region, and returns the replies. All requests have the same operation.
   [[nodiscard]] virtual std::vector<std::string> call_regions(std::span<const proto::SamplingRequest> requests) = 0;
 
-  // Precedes the collection of the reservoirs, with an upper bound on each one's rows. May wait or throw.
-  virtual void reserve_reservoirs(std::span<const double> /*row_counts*/, double /*mean_cost*/) {}
+  // Precedes the collection of the reservoirs, with an estimate from above of each one's rows. May wait or throw.
+  virtual void prepare_reservoirs(std::span<const RegionSlices> slices, std::span<const double> row_counts,
+                                  double mean_cost) = 0;
 };
 
 struct MeasureOutcome {
@@ -43,17 +48,30 @@ struct ReservoirOutcome {
   std::uint64_t reservoir_row_count = 0;
   std::vector<std::uint64_t> region_row_counts;  // Of each reservoir.
   proto::CellFactors cell_factors;
-  double mean_cost = 0;             // The seeds' scaled cost per unit of weight.
-  double sketch_rounding_cost = 0;  // See ReservoirSummary; without the value scale.
-  bool has_shared_cell = false;     // Whether a reservoir has two distinct rows in one cell.
+  double sketch_rounding_cost = 0;  // See ReservoirTotals; without the value scale.
+  bool has_shared_cell = false;     // See ReservoirTotals.
+  proto::ReservoirPlan plan;
+  std::vector<RegionSlices> slices;
+  // Empty unless the plan is inherited. A region whose reservoir was empty has a header without fields.
+  std::vector<proto::RegionHeader> inherited_headers;
+  std::vector<proto::CoresetOutcome> forecasts;  // Likewise.
 };
 
 // Throws kInvalidArgument if fewer than k rows remain after the transform.
 [[nodiscard]] MeasureOutcome measure_rows(RegionChannel& regions, const proto::JobSetup& job,
                                           const proto::JobParameters& parameters);
 
-// Reads the index as deeply as the data needs. Afterwards each relay holds its region's reservoir.
+// Makes a plan, for which it reads the index as deeply as the data needs. Afterwards each relay holds its region's
+// reservoir.
 [[nodiscard]] ReservoirOutcome sample_reservoirs(RegionChannel& regions, const proto::JobSetup& job,
-                                                 const MeasureOutcome& measured);
+                                                 const MeasureOutcome& measured,
+                                                 std::span<const RegionPartitions> partitions);
+
+// Uses the plan of `earlier`, for which find_renewal_reason() has found none. `measured` has its transform.
+// Throws StalePlan if the sample shows that the plan no longer fits.
+[[nodiscard]] ReservoirOutcome inherit_reservoirs(RegionChannel& regions, const proto::JobSetup& job,
+                                                  const MeasureOutcome& measured,
+                                                  std::span<const RegionPartitions> partitions,
+                                                  const proto::StoredPlan& earlier);
 
 }  // namespace coreset

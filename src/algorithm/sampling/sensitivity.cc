@@ -14,7 +14,7 @@ namespace {
 
 // The share of the reservoir that follows the index's scores. No projection can hide a row from them.
 constexpr double kScoreShare = 0.15;
-// The outliers' part of that is their part of the cost, up to this limit.
+// The outliers' part of that is their part of the cost, up to a half.
 constexpr double kMaxOutlierShare = 0.5;
 // Cells divide this part of the rest equally. The other part goes half by a row's cost and half by its cell's mean
 // cost, as in Bansal et al., "Sensitivity Sampling for k-Means".
@@ -64,7 +64,6 @@ void CellCountSums::add_counts(const proto::CellCounts& counts) {
     costs[cell] += cost;
   }
   inlier_share += counts.inlier_share();
-  outlier_share += counts.outlier_share();
   index_row_count += counts.index_row_count();
   zero_vector_count += counts.zero_vector_count();
   read_size_bytes += counts.read_size_bytes();
@@ -81,7 +80,6 @@ proto::CellCounts CellCountSums::encode_counts() const {
     previous_cell = cell;
   }
   counts.set_inlier_share(inlier_share);
-  counts.set_outlier_share(outlier_share);
   counts.set_index_row_count(index_row_count);
   counts.set_zero_vector_count(zero_vector_count);
   counts.set_read_size_bytes(read_size_bytes);
@@ -96,7 +94,8 @@ proto::SamplingRates compute_sampling_rates(const CellCountSums& counts, const p
   const double outlier_part =
       std::min(kMaxOutlierShare, divide(plan.outlier_cost(), plan.outlier_cost() + plan.inlier_cost()));
   proto::SamplingRates rates;
-  rates.set_outlier_rate(divide(sample_size * kScoreShare * outlier_part, counts.outlier_share));
+  // The outliers' shares sum to their cost over the larger cost, so this rate gives them outlier_part.
+  rates.set_outlier_rate(sample_size * kScoreShare * (1 - outlier_part));
   rates.set_inlier_rate(divide(sample_size * kScoreShare * (1 - outlier_part), counts.inlier_share));
 
   const double total_cost = counts.compute_cost();

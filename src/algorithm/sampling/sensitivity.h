@@ -23,7 +23,6 @@ struct CellCountSums {
   std::vector<double> weights;
   std::vector<double> costs;
   double inlier_share = 0;
-  double outlier_share = 0;
   std::uint64_t index_row_count = 0;
   std::uint64_t zero_vector_count = 0;
   std::uint64_t read_size_bytes = 0;
@@ -45,7 +44,7 @@ class RateTable {
   // Throws kInvalidArgument if `rates` has another cell count.
   RateTable(const proto::SamplingRates& rates, std::size_t cell_count);
 
-  // `share` is the row's share among the outliers if it is one, and otherwise among the inliers.
+  // `share` is that of IndexSample::Row.
   [[nodiscard]] double compute_rate(std::uint32_t cell, double cost, double weight, double share,
                                     bool is_outlier) const {
     const double rate =
@@ -62,6 +61,7 @@ class RateTable {
     return weight * cost_rate_ * (cost + mean_costs_[cell]);
   }
 
+  [[nodiscard]] std::size_t get_cell_count() const { return cell_rates_.size(); }
   [[nodiscard]] double get_mean_cost(std::uint32_t cell) const { return mean_costs_[cell]; }
 
  private:

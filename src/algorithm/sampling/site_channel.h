@@ -31,6 +31,9 @@ class SiteChannel {
   virtual void run_streams(std::span<const RowStream> streams,
                            const std::function<void(std::size_t)>& fetch_stream) = 0;
 
+  // Calls both, concurrently. Waits for both, and then rethrows the exception of `first`, or else that of `second`.
+  virtual void run_together(const std::function<void()>& first, const std::function<void()>& second) = 0;
+
   // Call it only from `fetch_slot` or `fetch_stream`.
   [[nodiscard]] virtual std::string call_site(std::size_t site, const proto::SamplingRequest& request,
                                               std::uint64_t max_reply_bytes) = 0;

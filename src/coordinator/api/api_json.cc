@@ -174,6 +174,13 @@ Json encode_accuracy(const proto::AccuracyCheck& accuracy) {
           {"is_calibrated", accuracy.is_calibrated()}};
 }
 
+Json encode_plan_origin(const proto::JobResult& result) {
+  if (!result.has_plan()) return {};
+  return {{"is_inherited", result.plan().is_inherited()},
+          {"job_id", result.plan().job_id()},
+          {"renewal_reason", encode_name(result.plan().renewal_reason())}};
+}
+
 Json encode_result(const proto::JobResult& result) {
   return {
       {"point_count", result.point_count()},
@@ -194,6 +201,7 @@ Json encode_result(const proto::JobResult& result) {
         {"index_row_count", result.seeding().index_row_count()},
         {"read_size_bytes", result.seeding().read_size_bytes()}}},
       {"reuse", {{"row_count", result.reuse().row_count()}, {"size_bytes", result.reuse().size_bytes()}}},
+      {"plan", encode_plan_origin(result)},
       {"solver",
        {{"iteration_count", result.solver().iteration_count()},
         {"relocation_count", result.solver().relocation_count()},

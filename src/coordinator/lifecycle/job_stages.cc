@@ -8,6 +8,7 @@
 #include "coordinator/lifecycle/job_admission.h"
 #include "coordinator/lifecycle/job_lifecycle.h"
 #include "coordinator/lifecycle/job_sources.h"
+#include "coordinator/lifecycle/pinned_versions.h"
 #include "coordinator/lifecycle/site_location.h"
 
 namespace coreset {
@@ -115,7 +116,11 @@ void JobLifecycle::run_stage(ActiveJob& job, const proto::JobRecord& record) {
                         .reserve_reservoirs = std::bind_front(&JobLifecycle::reserve_reservoirs, this, std::ref(job)),
                         .max_message_row_count = config_.limits.max_message_row_count,
                         .submit_unix_time = Milliseconds(record.submit_unix_ms()),
-                        .find_late_holders = std::bind_front(&JobLifecycle::find_late_holders, this, std::ref(job))}));
+                        .find_late_holders = std::bind_front(&JobLifecycle::find_late_holders, this, std::ref(job)),
+                        .list_partitions = [this, dataset = record.specification().parameters().dataset()](
+                                               const proto::SiteVersion& version) {
+                          return describe_partitions(catalog_.read_state()->get_dataset(dataset), version);
+                        }}));
   };
   if (is_final_state(record.state())) {
     create_runner();

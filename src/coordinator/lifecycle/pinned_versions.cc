@@ -71,6 +71,17 @@ std::vector<const PartitionState*> list_live_partitions(const DatasetCatalog& ca
   return partitions;
 }
 
+std::vector<PinnedPartition> describe_partitions(const DatasetCatalog& catalog, const proto::SiteVersion& version) {
+  std::vector<PinnedPartition> partitions;
+  for (const PartitionState* state : list_live_partitions(catalog, version)) {
+    const proto::CatalogPartition& partition = state->description;
+    if (partition.row_count() == 0) continue;
+    partitions.push_back(
+        {partition.name(), partition.digest(), partition.number(), partition.row_count(), partition.total_weight()});
+  }
+  return partitions;
+}
+
 void set_partition_range(const DatasetCatalog& catalog, proto::JobRecord& record) {
   std::set<std::string_view> names;
   for (const proto::SiteVersion& version : record.versions().versions()) {

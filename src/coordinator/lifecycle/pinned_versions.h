@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "algorithm/plan/slices.h"
 #include "catalog/state/catalog_queries.h"
 #include "proto/job_record.pb.h"
 
@@ -27,6 +28,10 @@ namespace coreset {
 // Likewise, for a version with rows. Throws kNotFound, with the cause, unless a holder may still serve them.
 std::vector<const PartitionState*> list_live_partitions(const DatasetCatalog& catalog,
                                                         const proto::SiteVersion& version);
+
+// Returns SitePartitions::partitions for a version with rows. Throws as list_live_partitions does.
+[[nodiscard]] std::vector<PinnedPartition> describe_partitions(const DatasetCatalog& catalog,
+                                                               const proto::SiteVersion& version);
 
 // Sets the record's first and last partition, by value, from its versions.
 void set_partition_range(const DatasetCatalog& catalog, proto::JobRecord& record);

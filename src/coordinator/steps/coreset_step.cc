@@ -77,7 +77,7 @@ void CoresetTransfer::download_header(RegionDownload& download) {
     proto::RelayRequest request;
     request.mutable_header();
     auto header = parse_message<proto::RegionHeader>(download.client.call_relay("coreset", request, download.log_size));
-    *header.mutable_initial_centers() = request_.initial_centers;
+    if (!header.has_initial_centers()) *header.mutable_initial_centers() = request_.initial_centers;
     context.store_blob(key, blob.emplace(header.SerializeAsString()));
   }
   download.codec = std::make_unique<PartCodec>(parse_message<proto::RegionHeader>(*blob));

@@ -72,21 +72,22 @@ proto::JobResult cluster_rows(JobOperation& operation, RegionClients& regions, s
                               const JobSources& sources) {
   proto::JobSetup job = setups.front().job();
   ReservoirSteps steps(operation, regions, setups);
-  const MeasureOutcome measured = measure_rows(steps, job, operation.specification.parameters());
+  MeasureOutcome measured = steps.measure_rows();
+  InitialCenters initial_centers;
+  const ReservoirOutcome outcome = steps.sample_rows(measured, sources, [&](const proto::RowTransform& units) {
+    job.set_has_unit_centers(decode_transform(units, job.dimension()).has_unit_centers());
+    initial_centers = prepare_initial_centers(sources.warm_start, job, units, merge_all_moments(measured.measurement));
+    return initial_centers.centers.get_view();
+  });
   const proto::RowTransform& transform = measured.index_plan.transform();
   const ColumnTransform column_transform = decode_transform(transform, job.dimension());
-  job.set_has_unit_centers(column_transform.has_unit_centers());
-  InitialCenters initial_centers =
-      prepare_initial_centers(sources.warm_start, job, transform, merge_all_moments(measured.measurement));
   // Centers that no job has refined, as those of a recluster job, may be far from converged.
   initial_centers.is_final =
       sources.is_warm_start_final && sources.warm_start->result.solver().refinement_round_count() > 0 &&
       decode_transform(sources.warm_start->result.transform(), job.dimension()).origin == column_transform.origin;
-  steps.set_initial_centers(initial_centers.centers);
-
-  const ReservoirOutcome outcome = sample_reservoirs(steps, job, measured);
   proto::JobResult result =
       summarize_reservoirs(operation, regions, job, outcome, initial_centers, steps.get_shared_centers());
+  steps.store_plan(outcome, result);
   const RoundingOutcome rounding = check_rounding_errors(job, measured, outcome, result.estimated_cost());
   result.set_has_float64_coreset(
       needs_float64_coreset(transform, outcome.total_weight, result.estimated_cost(), job.epsilon()));
@@ -190,6 +191,7 @@ proto::JobResult JobRunner::compute_result(const proto::VersionList& versions, c
     proto::RegionSetup setup;
     *setup.mutable_job() = job;
     setup.set_region_index(setups.size());
+    setup.set_pin_index(sources.pin_index);
     for (const std::string& site : region.sites()) {
       check_argument(pinned_versions.contains(site), "cannot run job_id={}: site={} has no pinned version",
                      specification.job_id(), site);

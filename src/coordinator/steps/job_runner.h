@@ -7,6 +7,7 @@
 #include <stop_token>
 #include <vector>
 
+#include "algorithm/plan/slices.h"
 #include "base/runtime.h"
 #include "coordinator/relay_client/job_context.h"
 #include "proto/job.pb.h"
@@ -35,6 +36,8 @@ struct JobDependencies {
   // Returns the holders of `sites` that have stored the job's rows since it selected its versions. Thread-safe.
   std::function<std::vector<proto::SiteHolders>(const std::vector<std::string>& sites)> find_late_holders =
       [](const std::vector<std::string>&) { return std::vector<proto::SiteHolders>(); };
+  // Returns SitePartitions::partitions for a pinned version. Only a cluster job needs it.
+  std::function<std::vector<PinnedPartition>(const proto::SiteVersion&)> list_partitions;
 };
 
 // Runs the protocol for one job. After a crash, a new runner with the same context resumes from the job's blobs.

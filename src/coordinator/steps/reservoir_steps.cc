@@ -1,37 +1,151 @@
 #include "coordinator/steps/reservoir_steps.h"
 
+#include <spdlog/spdlog.h>
+
+#include <optional>
+#include <ranges>
+
 #include "algorithm/coreset/coreset_part.h"
+#include "algorithm/plan/stale_plan.h"
+#include "algorithm/sampling/plan_inheritance.h"
 #include "algorithm/sampling/site_channel.h"
 #include "base/matrix_operations.h"
+#include "base/message.h"
+#include "coordinator/results/stored_parts.h"
 
 namespace coreset {
+namespace {
+
+constexpr const char* kPlanKey = "plan";
+constexpr std::uint32_t kPlanFormatVersion = 1;
+// The initial centers' squared error at the relays, over a row's mean cost.
+constexpr double kCenterDistortion = 1e-3;
+
+proto::StoredPlan load_plan(const SourceJob& source) {
+  std::optional<std::string> blob;
+  try {
+    blob = source.coreset_blobs.load_blob(kPlanKey);
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::kDataLoss) throw;
+  }
+  auto plan = parse_message<proto::StoredPlan>(blob.value_or(""));
+  if (plan.format_version() != kPlanFormatVersion) throw StalePlan("the stored plan is missing or damaged");
+  return plan;
+}
+
+}  // namespace
 
 ReservoirSteps::ReservoirSteps(JobOperation& operation, const RegionClients& regions,
                                std::span<const proto::RegionSetup> setups)
-    : operation_(operation), regions_(regions) {
-  for (std::size_t region = 0; region < regions.size(); ++region) {
-    proto::RelayLogEntry entry;
-    *entry.mutable_setup() = setups[region];
-    regions[region]->append_entry(entry);
-    site_counts_.push_back(setups[region].versions_size());
+    : operation_(operation), regions_(regions), setups_(setups), job_(setups.front().job()) {
+  for (const auto [region, setup] : std::views::zip(regions, setups)) {
+    RegionPartitions& partitions = partitions_.emplace_back(std::string(region->get_region().name()));
+    for (const proto::SiteVersion& version : setup.versions())
+      partitions.sites.emplace_back(std::string(version.site()), operation.dependencies.list_partitions(version));
   }
+  append_setups();
+}
+
+void ReservoirSteps::append_setups() {
+  for (const auto [region, setup] : std::views::zip(regions_, setups_)) {
+    proto::RelayLogEntry entry;
+    *entry.mutable_setup() = setup;
+    region->append_entry(entry);
+  }
+}
+
+MeasureOutcome ReservoirSteps::measure_rows() {
+  return coreset::measure_rows(*this, job_, operation_.specification.parameters());
+}
+
+ReservoirOutcome ReservoirSteps::inherit_plan(MeasureOutcome& measured, const JobSources& sources,
+                                              const GetCenters& get_initial_centers) {
+  const proto::StoredPlan earlier = load_plan(*sources.plan_source);
+  const MeasureOutcome inherited = inherit_transform(job_, measured, partitions_, earlier);
+  origin_.set_is_inherited(true);
+  origin_.set_job_id(earlier.job_id());
+  std::vector<proto::RegionHeader> headers;
+  for (const auto& region : regions_) {
+    proto::RelayLogEntry entry;
+    *entry.mutable_inherited_header() =
+        headers.emplace_back(load_plan_header(*sources.plan_source, /*is_rerun=*/false, region->get_region().name())
+                                 .value_or(proto::RegionHeader()));
+    if (headers.back().has_plan()) region->append_entry(entry, proto::ENTRY_SCOPE_INHERITED);
+  }
+  initial_centers_ = get_initial_centers(inherited.index_plan.transform());
+  ReservoirOutcome outcome = inherit_reservoirs(*this, job_, inherited, partitions_, earlier);
+
+  std::vector<proto::RegionHeader> used_headers;
+  std::vector<proto::CoresetOutcome> forecasts;
+  for (std::size_t region = 0; region < regions_.size(); ++region) {
+    if (outcome.region_row_counts[region] == 0) continue;
+    if (!headers[region].has_plan())
+      throw StalePlan(fmt::format("region={} has no stored anchors", partitions_[region].region));
+    used_headers.push_back(headers[region]);
+    forecasts.push_back(outcome.forecasts[region]);
+  }
+  if (const auto reason = find_coreset_renewal_reason(JobPlan(job_), used_headers, forecasts)) throw StalePlan(*reason);
+  outcome.inherited_headers = std::move(headers);
+  measured = inherited;
+  return outcome;
+}
+
+ReservoirOutcome ReservoirSteps::sample_rows(MeasureOutcome& measured, const JobSources& sources,
+                                             const GetCenters& get_initial_centers) {
+  if (sources.plan_source != nullptr) {
+    try {
+      return inherit_plan(measured, sources, get_initial_centers);
+    } catch (const StalePlan& stale) {
+      spdlog::info("job_id={} makes a new plan: {}", operation_.specification.job_id(), stale.reason);
+      origin_.set_renewal_reason(stale.reason);
+      if (origin_.is_inherited()) append_setups();
+    }
+  }
+  origin_.set_is_inherited(false);
+  origin_.set_job_id(operation_.specification.job_id());
+  centers_entry_.Clear();
+  initial_centers_ = get_initial_centers(measured.index_plan.transform());
+  return sample_reservoirs(*this, job_, measured, partitions_);
+}
+
+void ReservoirSteps::store_plan(const ReservoirOutcome& outcome, proto::JobResult& result) const {
+  proto::StoredPlan stored;
+  stored.set_format_version(kPlanFormatVersion);
+  stored.set_job_id(origin_.job_id());
+  *stored.mutable_plan() = outcome.plan;
+  for (const RegionSlices& slices : outcome.slices) *stored.add_regions() = slices.stored;
+  operation_.dependencies.context.store_blob(kPlanKey, stored.SerializeAsString());
+  result.add_blob_keys(kPlanKey);
+  *result.mutable_plan() = origin_;
+}
+
+std::vector<std::size_t> ReservoirSteps::list_site_counts() const {
+  return {std::from_range, setups_ | std::views::transform(&proto::RegionSetup::versions_size)};
 }
 
 void ReservoirSteps::append_entry(const proto::SamplingEntry& entry) {
   proto::RelayLogEntry relay_entry;
   *relay_entry.mutable_sampling() = entry;
-  for (const auto& region : regions_) region->append_entry(relay_entry);
+  for (const auto& region : regions_)
+    region->append_entry(relay_entry,
+                         origin_.is_inherited() ? proto::ENTRY_SCOPE_INHERITED : proto::ENTRY_SCOPE_INHERITABLE);
 }
 
-void ReservoirSteps::reserve_reservoirs(std::span<const double> row_counts, double mean_cost) {
+void ReservoirSteps::prepare_reservoirs(std::span<const RegionSlices> slices, std::span<const double> row_counts,
+                                        double mean_cost) {
   operation_.dependencies.reserve_reservoirs(row_counts);
-
+  for (const auto [region, region_slices] : std::views::zip(regions_, slices)) {
+    proto::RelayLogEntry entry;
+    *entry.mutable_slices() = region_slices.list;
+    region->append_entry(entry);
+  }
   if (initial_centers_.row_count == 0) return;
-  // The centers' squared error at the relays, over a row's mean cost.
-  constexpr double kDistortion = 1e-3;
   *centers_entry_.mutable_initial_centers() =
       encode_anchors(convert_matrix<float>(initial_centers_),
-                     std::vector(initial_centers_.row_count, static_cast<float>(kDistortion * mean_cost)));
+                     std::vector(initial_centers_.row_count, static_cast<float>(kCenterDistortion * mean_cost)));
+  // New anchors start from the centers. Inherited ones do not, so the centers then travel during the collection.
+  if (origin_.is_inherited()) return;
+  for (const auto& region : regions_) region->append_entry(centers_entry_);
 }
 
 std::vector<std::string> ReservoirSteps::call_regions(std::span<const proto::SamplingRequest> requests) {
@@ -44,7 +158,7 @@ std::vector<std::string> ReservoirSteps::call_regions(std::span<const proto::Sam
         *request.mutable_sampling() = requests[region];
         return request;
       },
-      centers_entry_.has_initial_centers() ? &centers_entry_ : nullptr);
+      origin_.is_inherited() && centers_entry_.has_initial_centers() ? &centers_entry_ : nullptr);
   operation_.progress.finish_step(step);
   return payloads;
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <functional>
 #include <span>
 #include <string>
 #include <vector>
@@ -11,28 +12,49 @@
 
 namespace coreset {
 
-// Connects measure_rows and sample_reservoirs to the relays. Each call is a checkpoint, and counts toward its step.
-class ReservoirSteps final : public RegionChannel {
+// The steps that build the reservoirs. Each call to the relays is a checkpoint, and counts toward its step.
+class ReservoirSteps final : private RegionChannel {
  public:
-  // `setups` has one entry, with at least one site, for each of `regions`, whose logs are empty. `operation` and
-  // `regions` must outlive the object.
+  using GetCenters = std::function<Float64MatrixView(const proto::RowTransform&)>;
+
+  // `setups` has one entry, with at least one site, for each of `regions`, whose logs are empty. The arguments must
+  // outlive the object.
   ReservoirSteps(JobOperation& operation, const RegionClients& regions, std::span<const proto::RegionSetup> setups);
 
-  [[nodiscard]] std::vector<std::size_t> list_site_counts() const override { return site_counts_; }
-  void reserve_reservoirs(std::span<const double> row_counts, double mean_cost) override;
+  // Returns the moments of the rows, and the transform of a new plan.
+  [[nodiscard]] MeasureOutcome measure_rows();
 
-  // Returns the initial centers as the relays have received them, while they collected their reservoirs.
+  // Uses the plan of `sources.plan_source` if it fits the rows, and otherwise makes one. `get_initial_centers` returns
+  // the scaled centers of the warm start in the units of a transform, or none. Leaves the plan's transform in
+  // `measured`.
+  [[nodiscard]] ReservoirOutcome sample_rows(MeasureOutcome& measured, const JobSources& sources,
+                                             const GetCenters& get_initial_centers);
+
+  // Stores the plan and the slices for later jobs, and describes them in `result`.
+  void store_plan(const ReservoirOutcome& outcome, proto::JobResult& result) const;
+
+  // Returns the initial centers as the relays have received them.
   [[nodiscard]] const proto::EncodedAnchors& get_shared_centers() const { return centers_entry_.initial_centers(); }
-  // `centers` are scaled, and must outlive sample_reservoirs.
-  void set_initial_centers(Float64MatrixView centers) { initial_centers_ = centers; }
-  void append_entry(const proto::SamplingEntry& entry) override;
-  [[nodiscard]] std::vector<std::string> call_regions(std::span<const proto::SamplingRequest> requests) override;
 
  private:
+  [[nodiscard]] std::vector<std::size_t> list_site_counts() const override;
+  void append_entry(const proto::SamplingEntry& entry) override;
+  [[nodiscard]] std::vector<std::string> call_regions(std::span<const proto::SamplingRequest> requests) override;
+  void prepare_reservoirs(std::span<const RegionSlices> slices, std::span<const double> row_counts,
+                          double mean_cost) override;
+
+  void append_setups();
+  // Throws StalePlan.
+  [[nodiscard]] ReservoirOutcome inherit_plan(MeasureOutcome& measured, const JobSources& sources,
+                                              const GetCenters& get_initial_centers);
+
   JobOperation& operation_;
   const RegionClients& regions_;
-  std::vector<std::size_t> site_counts_;
+  std::span<const proto::RegionSetup> setups_;
+  const proto::JobSetup& job_;
+  std::vector<RegionPartitions> partitions_;
   std::size_t call_count_ = 0;
+  proto::PlanOrigin origin_;
   Float64MatrixView initial_centers_;
   proto::RelayLogEntry centers_entry_;
 };

@@ -106,9 +106,11 @@ TEST(MalformedMessageTest, RelayRefusesOperationsThatItsLogDoesNotSupport) {
     proto::RelayRequest request;
     request.mutable_sampling()->set_count(true);
     expect_refusal({}, request, "no setup");
-    request.mutable_sampling()->set_collect(true);
-    expect_refusal({setup, seeds}, request, "sampling rates");
-    expect_refusal({setup}, request, "no entry of kind=sampling");
+    request.mutable_sampling()->mutable_collect();
+    proto::RelayLogEntry slices;
+    slices.mutable_slices();
+    expect_refusal({setup, seeds, slices}, request, "no current entry of kind=rates");
+    expect_refusal({setup}, request, "no entry of kind=slices");
     request.mutable_part();
     expect_refusal({setup}, request, "the log has no entry");
     request.mutable_sampling()->mutable_draw()->set_round(1);

@@ -12,7 +12,7 @@ namespace coreset {
 namespace {
 
 std::string get_sampling_operation(const proto::SamplingRequest& request) {
-  return request.has_rows() && !request.rows().is_exact() ? "coded_rows" : get_step_name(request);
+  return request.has_coded_rows() ? "coded_rows" : get_step_name(request);
 }
 
 constexpr std::uint64_t kFramingBytes = 80;
