@@ -5,11 +5,13 @@
 #include <cmath>
 #include <optional>
 #include <utility>
+#include <vector>
 
 #include "algorithm/clusters/center_arithmetic.h"
 #include "algorithm/solver/center_moves.h"
 #include "algorithm/solver/warm_start.h"
 #include "base/matrix_operations.h"
+#include "base/parallel.h"
 #include "base/value_scale.h"
 
 namespace coreset {
@@ -17,6 +19,7 @@ namespace {
 
 // No scaled row and no standardized row is larger, and squared distances up to it fit float32.
 constexpr double kMaxScaledMagnitude = 0x1p45;
+constexpr std::size_t kBlockRowCount = 4096;
 
 // The rows are all there is, so they also judge the warm start.
 Float64Matrix start_warm(WeightedView rows, Float64Matrix initial_centers, const SolverOptions& options) {
@@ -60,7 +63,9 @@ Float64Matrix solve_rows(WeightedPoints rows, const RowSolverOptions& options) {
     return convert_matrix<double>(distinct_rows.get_view());
   const float max_magnitude = find_max_magnitude(rows.points);
   const double scale = compute_value_scale(max_magnitude);
-  scale_values(rows.points.get_mutable_view(), scale);
+  run_parallel_blocks(rows.weights.size(), kBlockRowCount, [&](std::size_t begin, std::size_t end) {
+    scale_values(rows.points.get_mutable_view().slice_rows(begin, end - begin), scale);
+  });
   if (list_distinct_rows(rows.points, k + 1).get_row_count() <= k) throw_underflow_error(max_magnitude, k);
 
   const SolverOptions solver_options{k, options.seed, max_magnitude, options.is_cosine};
@@ -73,10 +78,14 @@ Float64Matrix solve_rows(WeightedPoints rows, const RowSolverOptions& options) {
 
 float find_max_magnitude(MatrixView points) {
   // The bit patterns of finite magnitudes order like their values, and an integer maximum vectorizes.
-  std::uint32_t max_bits = 0;
-  for (const float value : points.get_values())
-    max_bits = std::max(max_bits, std::bit_cast<std::uint32_t>(std::abs(value)));
-  return std::bit_cast<float>(max_bits);
+  std::vector<std::uint32_t> block_maxima(points.row_count / kBlockRowCount + 1);
+  run_parallel_blocks(points.row_count, kBlockRowCount, [&](std::size_t begin, std::size_t end) {
+    std::uint32_t max_bits = 0;
+    for (const float value : points.slice_rows(begin, end - begin).get_values())
+      max_bits = std::max(max_bits, std::bit_cast<std::uint32_t>(std::abs(value)));
+    block_maxima[begin / kBlockRowCount] = max_bits;
+  });
+  return std::bit_cast<float>(std::ranges::max(block_maxima));
 }
 
 Float64Matrix scale_centers(Float64MatrixView centers, double value_scale) {

@@ -74,16 +74,14 @@ const Assignment& NearestCenterTracker::reassign(CenterSet centers) {
   if (!index_) return assign(std::move(centers));
   const CenterIndex previous = *index_;
   index_ = CenterIndex(std::move(centers), SearchAccuracy::kApproximate, {&previous, points_.row_count});
-  const Assignment successors = index_->find_nearest(previous.get_centers().get_origins());
-  for (std::uint32_t& label : assignment_.labels) label = successors.labels[label];
-  search_all_rows(assignment_.labels);
-  return assignment_;
+  return search_from_previous_labels(previous);
 }
 
 const Assignment& NearestCenterTracker::update(CenterSet centers) {
   if (!index_ || centers.get_dimension() != points_.dimension) return assign(std::move(centers));
   const std::size_t k = centers.get_count();
-  const std::vector<Movement> movements = classify_movements(centers);
+  const CenterIndex previous = *index_;
+  const std::vector<Movement> movements = replace_centers(previous, std::move(centers));
   const auto list_centers = [&](const auto& is_listed) {
     return std::views::iota(0U, static_cast<std::uint32_t>(k)) | std::views::filter(is_listed) |
            std::ranges::to<std::vector>();
@@ -96,11 +94,10 @@ const Assignment& NearestCenterTracker::update(CenterSet centers) {
   }
   const std::vector<std::uint32_t> scanned_centers =
       list_centers([&](std::uint32_t center) { return needs_scan_[center]; });
-  if (2 * scanned_centers.size() >= k) return reassign(std::move(centers));
+  if (2 * scanned_centers.size() >= k) return search_from_previous_labels(previous);
 
-  const Successors successors(*index_, centers,
+  const Successors successors(previous, index_->get_centers(),
                               list_centers([&](std::uint32_t center) { return movements[center] == Movement::kFar; }));
-  index_ = CenterIndex(std::move(centers), SearchAccuracy::kApproximate, {&*index_, points_.row_count});
   if (row_order_.empty()) {
     row_order_.resize(points_.row_count);
     std::ranges::iota(row_order_, 0U);
@@ -114,6 +111,13 @@ const Assignment& NearestCenterTracker::update(CenterSet centers) {
     needs_scan_.clear();
   }
   if (!searched_rows.empty()) search_rows(searched_rows, assignment_.labels);
+  return assignment_;
+}
+
+const Assignment& NearestCenterTracker::search_from_previous_labels(const CenterIndex& previous) {
+  const Assignment nearest = index_.value().find_nearest(previous.get_centers().get_origins());
+  for (std::uint32_t& label : assignment_.labels) label = nearest.labels[label];
+  search_all_rows(assignment_.labels);
   return assignment_;
 }
 
@@ -137,18 +141,27 @@ void NearestCenterTracker::search_rows(std::span<const std::uint32_t> row_indexe
   index_.value().search_rows({points_, row_indexes, hints}, std::bind_front(&NearestCenterTracker::store_result, this));
 }
 
-std::vector<NearestCenterTracker::Movement> NearestCenterTracker::classify_movements(const CenterSet& centers) const {
-  const CenterSet& previous = index_.value().get_centers();
-  // About 32 rows per center are enough to estimate the mean costs.
-  const std::size_t row_stride = std::max<std::size_t>(1, points_.row_count / (32 * previous.get_count()));
+std::vector<NearestCenterTracker::Movement> NearestCenterTracker::replace_centers(const CenterIndex& previous_index,
+                                                                                  CenterSet new_centers) {
+  const CenterSet& previous = previous_index.get_centers();
   std::vector<double> cost_sums(previous.get_count());
   std::vector<double> row_counts(previous.get_count());
   std::vector<std::uint32_t> neighbors(previous.get_count(), kNoCenter);
-  for (std::size_t row = 0; row < points_.row_count; row += row_stride) {
-    neighbors[assignment_.labels[row]] = get_second_center(row);
-    cost_sums[assignment_.labels[row]] += assignment_.costs[row];
-    row_counts[assignment_.labels[row]] += 1;
-  }
+  // Both tasks are largely serial.
+  run_parallel(2, [&](std::size_t task) {
+    if (task == 0) {
+      index_ = CenterIndex(std::move(new_centers), SearchAccuracy::kApproximate, {&previous_index, points_.row_count});
+      return;
+    }
+    // About 32 rows per center are enough to estimate the mean costs.
+    const std::size_t row_stride = std::max<std::size_t>(1, points_.row_count / (32 * previous.get_count()));
+    for (std::size_t row = 0; row < points_.row_count; row += row_stride) {
+      neighbors[assignment_.labels[row]] = get_second_center(row);
+      cost_sums[assignment_.labels[row]] += assignment_.costs[row];
+      row_counts[assignment_.labels[row]] += 1;
+    }
+  });
+  const CenterSet& centers = index_.value().get_centers();
   std::vector<Movement> movements(std::max(centers.get_count(), previous.get_count()), Movement::kFar);
   run_parallel_blocks(
       std::min(centers.get_count(), previous.get_count()), 256, [&](std::size_t begin, std::size_t end) {

@@ -56,10 +56,11 @@ class NearestCenterTracker {
   static constexpr float kUnknownCost = -1;
 
   void store_result(std::size_t row, const NearCenters& near_centers);
+  const Assignment& search_from_previous_labels(const CenterIndex& previous);
   void search_all_rows(std::span<const std::uint32_t> hints);
   void search_rows(std::span<const std::uint32_t> row_indexes, std::span<const std::uint32_t> hints);
-  // Has an entry for each of the previous and the new centers.
-  [[nodiscard]] std::vector<Movement> classify_movements(const CenterSet& centers) const;
+  // Sets index_. The result has an entry for each of the previous and the new centers.
+  std::vector<Movement> replace_centers(const CenterIndex& previous_index, CenterSet new_centers);
   // Skips the rows whose index is `phase` modulo `period`. Returns those, and the rows that have lost their center.
   std::vector<std::uint32_t> compare_candidates(std::span<const Movement> movements, const Successors& successors,
                                                 std::size_t period, std::size_t phase);
