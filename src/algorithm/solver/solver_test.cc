@@ -190,7 +190,7 @@ TEST(SolverTest, OneHotFieldsGetTheCostOfTheGridOnTwoFields) {
 
 TEST(SolverTest, HierarchyIsFoundAtAKAtWhichGrowthDependsOnItsTrial) {
   constexpr std::size_t kFieldCount = 8;
-  constexpr std::size_t kCategoryCount = 9;
+  constexpr std::size_t kCategoryCount = 10;
   constexpr std::size_t kRowCount = 65536;
   const auto make_rows = std::bind_front(make_one_hot_points, kFieldCount, kCategoryCount, kRowCount);
   const std::vector<double> weights(kRowCount, 1.0 / kRowCount);

@@ -27,9 +27,9 @@ constexpr std::size_t kRadiusSampleSize = 768;
 
 // Calls filter(block) for blocks of `rows` on the compute threads, and concatenates the rows that it returns.
 RowList filter_blocks(RowSpan rows, const std::function<RowList(RowSpan)>& filter) {
-  // Enough rows to amortize a block's buffers, and few enough to occupy every thread.
+  // Enough rows to amortize a block's buffers, and few enough that each of 32 threads gets several blocks.
   constexpr std::size_t kUnitSize = std::lcm(kTileRowCount, kTransposedRowCount);
-  const std::size_t block_size = std::clamp<std::size_t>(rows.size() / (32 * kUnitSize), 1, 8) * kUnitSize;
+  const std::size_t block_size = std::clamp<std::size_t>(rows.size() / (128 * kUnitSize), 1, 8) * kUnitSize;
   std::vector<RowList> results((rows.size() + block_size - 1) / block_size);
   run_parallel_blocks(rows.size(), block_size, [&](std::size_t begin, std::size_t end) {
     results[begin / block_size] = filter(rows.subspan(begin, end - begin));
