@@ -10,7 +10,7 @@ namespace coreset {
 namespace {
 
 // Below the limits of both back ends. SQLite's time to compile a statement grows with its square.
-constexpr std::size_t kMaxParameterCount = 4096;
+constexpr std::size_t kMaxParameterCount = 256;
 
 template <typename Value>
 const Value& get_column(const SqlRow& row, std::size_t index) {

@@ -171,7 +171,8 @@ struct SliceStore::State {
     }
   }
 
-  void store_retention() {
+  // Requires only retention_mutex.
+  void store_retention() const {
     const std::string payload = retention.SerializeAsString();
     std::string bytes;
     append_value(bytes, compute_checksum(payload, kFormatVersion));
@@ -214,6 +215,8 @@ struct SliceStore::State {
   const std::filesystem::path directory;
   const SliceStoreOptions options;
   const std::shared_ptr<std::atomic<std::uint64_t>> memory_size_bytes = std::make_shared<std::atomic<std::uint64_t>>();
+  // Held during a change of `retention`, and taken before `mutex`. A slow sync thus delays no job.
+  std::mutex retention_mutex;
   std::mutex mutex;
   proto::CacheRetention retention;
   // By key_digest.
@@ -353,13 +356,15 @@ std::unique_ptr<SliceSink> SliceStore::create_file(const SliceOwner& owner, std:
 
 void SliceStore::apply_retention(const proto::CacheRetention& retention) {
   if (state_->file_system == nullptr) return;
-  const std::scoped_lock lock(state_->mutex);
+  const std::scoped_lock retention_lock(state_->retention_mutex);
+  std::unique_lock lock(state_->mutex);
   const auto get_position = [](const proto::CacheRetention& value) {
     return std::pair(value.epoch(), value.catalog_index());
   };
   if (get_position(retention) >= get_position(state_->retention)) state_->retention = retention;
   state_->restore_directory();
   state_->remove_excluded_files();
+  lock.unlock();
   state_->store_retention();
   state_->file_system->sync_directory(state_->directory);
   state_->file_system->sync_directory(state_->directory.parent_path());
