@@ -13,40 +13,51 @@ struct CoresetState {
 
 namespace {
 
-std::shared_ptr<const RegionCoreset> fetch_coreset(StepContext& context) {
-  const proto::RelayLogEntry& entry = context.get_entry(proto::RelayLogEntry::kCoresetPlan);
+std::shared_ptr<RegionCoreset> select_coreset(StepContext& context) {
+  const proto::RelayLogEntry* entry = context.find_entry(proto::RelayLogEntry::kCoresetPlan);
+  if (entry == nullptr) entry = &context.get_entry(proto::RelayLogEntry::kInheritedHeader);
   const AnchoredReservoir& anchored = get_anchored_reservoir(context);
   const auto state = context.states.coreset.lock();
-  if (state->plan_entry != &entry) {
-    state->coreset = std::make_shared<RegionCoreset>(context.get_sites(), anchored, entry.coreset_plan());
-    state->plan_entry = &entry;
+  if (state->plan_entry != entry) {
+    state->coreset = entry->has_coreset_plan()
+                         ? std::make_shared<RegionCoreset>(context.get_sites(), anchored, entry->coreset_plan())
+                         : std::make_shared<RegionCoreset>(context.get_sites(), anchored, entry->inherited_header());
+    state->plan_entry = entry;
   }
-  state->coreset->fetch_rows(context.access);
   return state->coreset;
 }
 
 }  // namespace
 
 std::string handle_header(StepContext& context) {
-  proto::RegionHeader header = fetch_coreset(context)->get_codec().get_header();
-  if (context.find_entry(proto::RelayLogEntry::kInheritedHeader) == nullptr) header.clear_initial_centers();
+  proto::RelayLogEntry entry;
+  proto::RegionHeader& header = *entry.mutable_inherited_header() =
+      select_coreset(context)->fetch_codec(context.access).get_header();
+  // A job that inherits the header then names it by its digest.
+  context.shared_states.entry_cache.add_entry(entry.SerializeAsString(), context.client.get_job_id());
+  header.clear_initial_centers();
   return header.SerializeAsString();
 }
 
-std::string handle_part(StepContext& context) {
-  const proto::PartRequest& request = context.request.part();
+std::string handle_coreset_totals(StepContext& context) {
+  return select_coreset(context)->get_totals().SerializeAsString();
+}
+
+std::string handle_parts(StepContext& context) {
+  const proto::PartsRequest& request = context.request.parts();
   std::vector<std::uint64_t> cached_hashes;
   for (const proto::CachedPart& cached : request.cached_parts()) {
     const auto sent_parts = context.shared_states.sent_parts.lock();
     const std::vector<std::uint64_t>* hashes = sent_parts->find_hashes(cached.digest());
-    if (hashes == nullptr && cached.hashes().empty()) return proto::PartReply().SerializeAsString();
+    if (hashes == nullptr && cached.hashes().empty()) return proto::PartsReply().SerializeAsString();
     cached_hashes.append_range(hashes != nullptr ? std::span(*hashes)
                                                  : std::span<const std::uint64_t>(cached.hashes()));
   }
-  const std::shared_ptr<const RegionCoreset> coreset = fetch_coreset(context);
-  const PartRows part = coreset->gather_part(request.part_index());
-  context.shared_states.sent_parts.lock()->add_part(part.compute_digest(), part.hashes);
-  return coreset->get_codec().encode_part(part, cached_hashes).SerializeAsString();
+  const std::shared_ptr<RegionCoreset> coreset = select_coreset(context);
+  const std::vector<PartRows> parts = coreset->fetch_parts(context.access, {std::from_range, request.part_numbers()});
+  for (const PartRows& part : parts)
+    context.shared_states.sent_parts.lock()->add_part(part.compute_digest(), part.hashes);
+  return coreset->fetch_codec(context.access).encode_parts(parts, cached_hashes).SerializeAsString();
 }
 
 }  // namespace coreset

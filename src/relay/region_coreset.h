@@ -2,69 +2,58 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <map>
+#include <memory>
 #include <optional>
 #include <span>
 #include <vector>
 
 #include "algorithm/clusters/cluster_groups.h"
 #include "algorithm/coreset/coreset_part.h"
-#include "relay/anchor_handler.h"
+#include "algorithm/coreset/coreset_plan.h"
+#include "relay/quantized_row_fetch.h"
 
 namespace coreset {
 
-// One region's share of the coreset. Its rows are quantized at their sites, from their exact values, so that they have
-// none of the reservoir's noise and are the same in every job. Const methods are thread-safe.
+// One region's share of the coreset. It holds the values only of the rows that train the row model, and of those that
+// an open request has fetched. A method that throws BlockedRequest continues when it is called again. Thread-safe.
 class RegionCoreset {
  public:
-  // Selects the rows. The references must outlive the object.
+  // Both select the rows. The references must outlive the object.
   RegionCoreset(const RegionSites& sites, const AnchoredReservoir& anchored, const proto::CoresetPlan& plan);
+  RegionCoreset(const RegionSites& sites, const AnchoredReservoir& anchored,
+                const proto::RegionHeader& inherited_header);
 
-  // If this throws BlockedRequest, it keeps what it has received, and continues when it is called again.
-  void fetch_rows(SiteAccess& access);
+  [[nodiscard]] const proto::CoresetTotals& get_totals() const { return selection_.totals; }
 
-  // Both require that fetch_rows has returned.
-  [[nodiscard]] const PartCodec& get_codec() const { return codec_.value(); }
-  [[nodiscard]] PartRows gather_part(std::size_t part_index) const;
+  // Trains the row model on first use, unless the header is inherited.
+  [[nodiscard]] const PartCodec& fetch_codec(SiteAccess& access);
+
+  // Returns sorted parts. See proto::PartsRequest.
+  [[nodiscard]] std::vector<PartRows> fetch_parts(SiteAccess& access, const std::vector<std::uint32_t>& part_numbers);
 
  private:
-  // Rows of one site, and each one's index into selection_.rows.
-  struct Page {
-    QuantizedRows rows;
-    std::vector<std::size_t> selected_indexes;
-  };
-
-  struct StreamPosition {
-    std::uint32_t stream_index;
-    std::uint32_t row_index;  // Over all pages of the stream.
-  };
-
-  [[nodiscard]] std::vector<RowPrecision> list_precisions(std::span<const std::size_t> selected_indexes) const;
-  [[nodiscard]] proto::SiteRequest make_request(std::span<const std::size_t> selected_indexes) const;
-  void quantize_known_rows(std::span<const std::size_t> selected_indexes, Page& page) const;
-  // Returns the indexes of the rows that their low bits did not restore.
-  std::vector<std::size_t> fetch_low_bits(SiteAccess& access, std::size_t site,
-                                          std::span<const std::size_t> selected_indexes,
-                                          std::span<const std::uint8_t> bit_counts, Page& page) const;
-  void fetch_whole_rows(SiteAccess& access, std::size_t site, std::span<const std::size_t> selected_indexes,
-                        Page& page) const;
-  void fetch_page(SiteAccess& access, std::size_t stream_index);
-  [[nodiscard]] PartRows gather_rows(std::span<const std::size_t> selected_indexes) const;
+  // All indexes are into selection_.rows.
+  [[nodiscard]] ClusterRows group_parts() const;
+  [[nodiscard]] QuantizedRowFetch prepare_fetch(std::span<const std::size_t> selected_indexes) const;
+  [[nodiscard]] RowAttributes list_attributes(std::span<const std::size_t> selected_indexes) const;
+  [[nodiscard]] std::optional<std::size_t> find_training_row(std::size_t selected_index) const;
   [[nodiscard]] proto::RegionHeader make_header() const;
 
   const RegionSites& sites_;
   const AnchoredReservoir& anchored_;
+  const proto::RegionHeader* inherited_header_ = nullptr;
   proto::CoresetPlan plan_;
-  proto::PartLayout layout_;
-  RowQuantizer quantizer_;
-  CoresetSelection selection_;
-  std::size_t page_row_count_;
-  // Indexes into selection_.rows.
-  std::vector<RowStream> streams_;
-  ClusterRows part_indexes_;
+  RowQuantizer quantizer_{sites_.get_plan().dimension, sites_.get_setup().job().seed()};
+  CoresetSelection selection_ = anchored_.selector.select_rows(plan_, quantizer_);
+  std::size_t part_count_ = (anchored_.reservoir.slice_offsets.size() - 1) * get_part_count(plan_.layout());
+  ClusterRows part_indexes_ = group_parts();
+  std::vector<std::size_t> training_indexes_;  // Ascending.
 
-  std::vector<std::vector<QuantizedRows>> stream_pages_;
-  std::vector<StreamPosition> positions_;  // Of each selected row.
-  std::optional<PartCodec> codec_;
+  // Changes only while codec_ is locked and empty.
+  QuantizedRowFetch training_rows_ = prepare_fetch(training_indexes_);
+  Guarded<std::optional<PartCodec>> codec_;
+  Guarded<std::map<std::vector<std::uint32_t>, std::shared_ptr<Guarded<QuantizedRowFetch>>>> open_fetches_;
 };
 
 }  // namespace coreset

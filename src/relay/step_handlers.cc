@@ -20,7 +20,8 @@ constexpr auto kHandlers = std::to_array<std::pair<Request::OperationCase, std::
 
     {Request::kAnchors, handle_anchors},
     {Request::kHeader, handle_header},
-    {Request::kPart, handle_part},
+    {Request::kCoresetTotals, handle_coreset_totals},
+    {Request::kParts, handle_parts},
 
     {Request::kRefine, handle_refine},
 });

@@ -25,7 +25,8 @@ std::string handle_sampling(StepContext& context);
 
 std::string handle_anchors(StepContext& context);
 std::string handle_header(StepContext& context);
-std::string handle_part(StepContext& context);
+std::string handle_coreset_totals(StepContext& context);
+std::string handle_parts(StepContext& context);
 
 std::string handle_refine(StepContext& context);
 

@@ -38,21 +38,35 @@ SampleMoments::SampleMoments(Float64MatrixView partition_centers)
       sums_(partition_centers.row_count, partition_centers.dimension, 0),
       costs_(partition_centers.row_count) {}
 
-void SampleMoments::add_rows(const WeightedPoints& rows, const Assignment& assignment, double rounding_cost) {
-  rounding_cost_ += rounding_cost;
-  const ClusterRows clusters = group_rows_by_label(assignment.labels, weights_.size());
-  run_parallel(weights_.size(), [&](std::size_t cluster) {
-    const std::span<const double> center = centers_.get_row(cluster);
-    const std::span<double> sum = sums_.get_row(cluster);
-    for (const std::size_t index : clusters.get_items(cluster)) {
-      const std::span<const float> row = rows.points.get_row(index);
-      const double weight = rows.weights[index];
-      weights_[cluster] += weight;
-      costs_[cluster] += weight * assignment.costs[index];
-      for (std::size_t column = 0; column < row.size(); ++column)
-        sum[column] += weight * (row[column] - center[column]);
-    }
-  });
+void SampleMoments::add_rows(std::span<const LabeledRows> parts) {
+  constexpr std::size_t kBlockClusterCount = 16;
+  struct Member {
+    const float* row;
+    double weight;
+    float cost;
+  };
+  for (const LabeledRows& part : parts) rounding_cost_ += part.rounding_cost;
+  const Groups<Member> clusters(
+      weights_.size(), parts.size(), 1, [&](std::size_t begin, std::size_t end, const auto& emit) {
+        for (const auto& [rows, assignment, rounding_cost] : parts.subspan(begin, end - begin)) {
+          for (std::size_t row = 0; row < rows.weights.size(); ++row)
+            emit(assignment.labels[row],
+                 Member{rows.points.get_row(row).data(), rows.weights[row], assignment.costs[row]});
+        }
+      });
+  run_parallel_blocks(weights_.size(), std::min(kBlockClusterCount, weights_.size() / 64 + 1),
+                      [&](std::size_t begin, std::size_t end) {
+                        for (std::size_t cluster = begin; cluster < end; ++cluster) {
+                          const std::span<const double> center = centers_.get_row(cluster);
+                          const std::span<double> sum = sums_.get_row(cluster);
+                          for (const auto [row, weight, cost] : clusters.get_items(cluster)) {
+                            weights_[cluster] += weight;
+                            costs_[cluster] += weight * cost;
+                            for (std::size_t column = 0; column < sum.size(); ++column)
+                              sum[column] += weight * (row[column] - center[column]);
+                          }
+                        }
+                      });
 }
 
 Calibration SampleMoments::normalize_weights(double total_weight) const {

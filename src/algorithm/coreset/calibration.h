@@ -28,14 +28,21 @@ struct Calibration {
 // `unrounded_row` if it is scaled around `center` and then rounded, minus its cost if it is rounded and then scaled.
 double compute_rounding_cost(std::span<const double> unrounded_row, std::span<const double> center, double scale);
 
+// Coreset rows and their nearest partition centers.
+struct LabeledRows {
+  WeightedPoints rows;
+  Assignment assignment;
+  // The rows' weighted sum of compute_rounding_cost, at about the final scale.
+  double rounding_cost = 0;
+};
+
 // Sums the moments of a coreset's clusters, one batch of rows at a time. Performs no I/O. Not thread-safe.
 class SampleMoments {
  public:
   explicit SampleMoments(Float64MatrixView partition_centers);
 
-  // `rounding_cost` is the rows' weighted sum of compute_rounding_cost, at about the final scale. The result depends on
-  // the order of the calls. Parallel.
-  void add_rows(const WeightedPoints& rows, const Assignment& assignment, double rounding_cost);
+  // The result depends on the order of all rows, but not on their division into calls. Parallel.
+  void add_rows(std::span<const LabeledRows> parts);
 
   // Both make the weights sum to `total_weight`. The second changes nothing else.
   [[nodiscard]] Calibration calibrate_clusters(const RefinedCenters& target, double total_weight) const;

@@ -24,7 +24,7 @@ TEST(CalibrationTest, ClustersGetTheTargetWeightMeanAndCost) {
   const WeightedPoints rows{make_column<float>({0, 4}), {1, 1}};
   const Assignment assignment{{0, 0}, {0, 16}};
   SampleMoments moments(target.partition_centers);
-  moments.add_rows(rows, assignment, 0);
+  moments.add_rows(std::array{LabeledRows{rows, assignment}});
 
   const Calibration calibration = moments.calibrate_clusters(target, 10);
   Float64Matrix calibrated = make_column<double>({0, 4});
@@ -42,8 +42,8 @@ TEST(CalibrationTest, CostlyRowWithAnotherLabelInTheReservoirDoesNotChangeTheSca
                               .means = make_column<double>({500.0 / 1001, 1000}),
                               .costs = {1000 + 500 * 500, 1000}};
   SampleMoments moments(target.partition_centers);
-  moments.add_rows({make_column<float>({-1, 1, 500, 999, 1001}), {500, 500, 1, 500, 500}},
-                   {{0, 0, 1, 1, 1}, {1, 1, 500 * 500, 1, 1}}, 0);
+  moments.add_rows(std::array{LabeledRows{{make_column<float>({-1, 1, 500, 999, 1001}), {500, 500, 1, 500, 500}},
+                                          {{0, 0, 1, 1, 1}, {1, 1, 500 * 500, 1, 1}}}});
 
   EXPECT_THAT(moments.calibrate_clusters(target, 2001).scales, testing::Each(testing::DoubleNear(1, 1e-3)));
 }
@@ -73,7 +73,7 @@ TEST(CalibrationTest, RoundedRowsKeepUnderAFifthOfTheNoiseCostAtAnyClusterWidth)
                                 .means = make_column<double>({kCenter}),
                                 .costs = {expected_cost}};
     SampleMoments moments(target.partition_centers);
-    moments.add_rows(rows, assignment, rounding_cost);
+    moments.add_rows(std::array{LabeledRows{rows, assignment, rounding_cost}});
 
     const Calibration calibration = moments.calibrate_clusters(target, kRowCount);
 

@@ -2,11 +2,13 @@
 
 #include <algorithm>
 #include <numeric>
+#include <ranges>
 #include <tuple>
 
 #include "algorithm/plan/job_plan.h"
 #include "base/error.h"
 #include "base/hash.h"
+#include "base/parallel.h"
 #include "codec/difference_codec.h"
 
 namespace coreset {
@@ -27,42 +29,59 @@ Matrix pad_predictions(MatrixView predictions, std::size_t anchor_count, std::si
 }
 
 proto::RegionHeader check_header(proto::RegionHeader header) {
-  check_argument(header.format_version() == kRegionFormatVersion,
-                 "cannot read a region's rows: format_version={}, expected {}; upgrade this program",
+  check_argument(header.format_version() >= 1 && header.format_version() <= kRegionFormatVersion,
+                 "cannot read a region's rows: format_version={}, expected 1 to {}; upgrade this program",
                  header.format_version(), kRegionFormatVersion);
-  for (const int count : {header.anchor_factors_size(), header.anchor_weights_size()}) {
-    check_argument(std::cmp_equal(count, header.anchors().anchor_count()),
-                   "cannot read a region's rows: a table has anchor_count={}, expected {}", count,
-                   header.anchors().anchor_count());
-  }
   return header;
 }
 
-using IndexedHashes = std::vector<std::pair<std::uint64_t, std::uint32_t>>;
+struct RowLocation {
+  std::uint32_t owner = 0;  // 1 plus the index of the part, or 0 for none.
+  std::uint32_t row = 0;
 
-IndexedHashes sort_hashes(std::span<const std::uint64_t> hashes) {
-  IndexedHashes sorted;
-  sorted.reserve(hashes.size());
-  for (const std::uint64_t hash : hashes) sorted.emplace_back(hash, sorted.size());
-  std::ranges::sort(sorted);
-  return sorted;
+  auto operator<=>(const RowLocation&) const = default;
+};
+
+// Returns for each of `cached_hashes` a row of `parts` with that hash, and no row twice.
+std::vector<RowLocation> match_rows(std::span<const PartRows> parts, std::span<const std::uint64_t> cached_hashes) {
+  if (cached_hashes.empty()) return {};
+  std::vector<std::pair<std::uint64_t, RowLocation>> rows;
+  for (const auto [index, part] : std::views::enumerate(parts)) {
+    for (std::uint32_t row = 0; row < part.hashes.size(); ++row)
+      rows.emplace_back(part.hashes[row], RowLocation{static_cast<std::uint32_t>(index + 1), row});
+  }
+  std::vector<std::pair<std::uint64_t, std::size_t>> cached;
+  cached.reserve(cached_hashes.size());
+  for (const std::uint64_t hash : cached_hashes) cached.emplace_back(hash, cached.size());
+  std::ranges::sort(rows);
+  std::ranges::sort(cached);
+  std::vector<RowLocation> locations(cached.size());
+  auto match = cached.begin();
+  for (const auto& [hash, location] : rows) {
+    while (match != cached.end() && match->first < hash) ++match;
+    if (match != cached.end() && match->first == hash) locations[match++->second] = location;
+  }
+  return locations;
 }
 
 }  // namespace
 
-void PartRows::sort_rows() {
-  std::vector<std::tuple<std::uint32_t, std::uint64_t, double, std::uint32_t>> keys;
-  keys.reserve(rows.get_row_count());
-  for (std::uint32_t row = 0; row < rows.get_row_count(); ++row)
-    keys.emplace_back(attributes.labels[row], rows.compute_hash(row), attributes.weights[row], row);
-  std::ranges::stable_sort(keys);
+void PartRows::sort_rows(std::uint32_t format_version) {
+  hashes.resize(rows.get_row_count());
+  for (std::size_t row = 0; row < hashes.size(); ++row) hashes[row] = rows.compute_hash(row);
+  const auto get_key = [&](std::uint32_t row) {
+    const auto [label, weight, stratum] = attributes.get_sort_key(row);
+    return std::tuple(label, format_version == 1 ? hashes[row] : 0, weight, stratum, hashes[row]);
+  };
+  std::vector<std::uint32_t> order(std::from_range, std::views::iota(0UZ, hashes.size()));
+  if (std::ranges::is_sorted(order, {}, get_key)) return;
+  std::ranges::sort(order, {}, get_key);
   PartRows sorted{.rows = QuantizedRows(rows.get_dimension(), rows.get_seed())};
   std::vector<QuantizedRows::RowReference> references;
-  for (const auto& [label, hash, weight, row] : keys) {
+  for (const std::uint32_t row : order) {
     references.push_back({&rows, row});
-    sorted.attributes.labels.push_back(label);
-    sorted.attributes.weights.push_back(weight);
-    sorted.hashes.push_back(hash);
+    sorted.attributes.append_row(attributes, row);
+    sorted.hashes.push_back(hashes[row]);
   }
   sorted.rows.append_scattered_rows(references);
   *this = std::move(sorted);
@@ -84,6 +103,10 @@ Matrix decode_anchors(const proto::EncodedAnchors& encoded, std::size_t dimensio
   return anchors;
 }
 
+const proto::PartLayout& get_layout(const proto::RegionHeader& header) {
+  return header.format_version() == 1 ? header.layout() : header.plan().layout();
+}
+
 PartCodec::PartCodec(proto::RegionHeader header)
     : header_(check_header(std::move(header))),
       anchors_(decode_anchors(header_.anchors(), header_.dimension(),
@@ -92,73 +115,68 @@ PartCodec::PartCodec(proto::RegionHeader header)
       new_row_coder_(quantizer_, anchors_, header_.row_model()),
       reused_row_coder_(quantizer_, anchors_, "") {}
 
-proto::PartReply PartCodec::encode_part(const PartRows& part, std::span<const std::uint64_t> cached_hashes) const {
-  constexpr std::uint32_t kUnused = UINT32_MAX;
-  std::vector<std::uint32_t> matching_rows(cached_hashes.size(), kUnused);
+proto::EncodedPart PartCodec::encode_part(const PartRows& part, std::span<const std::uint32_t> reused_rows) const {
+  RowAttributes attributes;
   std::vector<bool> is_reused(part.hashes.size());
-  const IndexedHashes cached = sort_hashes(cached_hashes);
-  auto match = cached.begin();
-  for (const auto& [hash, row] : sort_hashes(part.hashes)) {
-    while (match != cached.end() && match->first < hash) ++match;
-    if (match == cached.end() || match->first != hash) continue;
-    matching_rows[match++->second] = row;
+  for (const std::uint32_t row : reused_rows) {
+    attributes.append_row(part.attributes, row);
     is_reused[row] = true;
   }
-
-  RowAttributes attributes;
-  const auto append_attributes = [&](std::size_t row) {
-    attributes.labels.push_back(part.attributes.labels[row]);
-    attributes.weights.push_back(part.attributes.weights[row]);
-  };
-  std::vector<std::uint32_t> unused_rows;
-  for (std::uint32_t index = 0; index < matching_rows.size(); ++index) {
-    if (matching_rows[index] == kUnused) {
-      unused_rows.push_back(index);
-    } else {
-      append_attributes(matching_rows[index]);
-    }
-  }
-  const std::size_t reused_row_count = attributes.labels.size();
-  QuantizedRows new_rows;
+  std::vector<QuantizedRows::RowReference> references;
   for (std::size_t row = 0; row < is_reused.size(); ++row) {
     if (is_reused[row]) continue;
-    append_attributes(row);
-    new_rows.append_row(part.rows, row);
+    attributes.append_row(part.attributes, row);
+    references.push_back({&part.rows, row});
   }
-
-  proto::PartReply reply;
-  reply.set_unused_rows(compress_sequence(unused_rows));
-  proto::EncodedPart& encoded = *reply.mutable_part();
+  proto::EncodedPart encoded;
   *encoded.mutable_attributes() = encode_attributes(attributes);
-  encoded.set_reused_row_count(reused_row_count);
-  if (new_rows.get_row_count() > 0)
-    encoded.set_new_rows(new_row_coder_.encode_rows(new_rows, std::span(attributes.labels).subspan(reused_row_count)));
+  encoded.set_reused_row_count(reused_rows.size());
   encoded.set_digest(part.compute_digest());
+  if (references.empty()) return encoded;
+  QuantizedRows new_rows;
+  new_rows.append_scattered_rows(references);
+  encoded.set_new_rows(new_row_coder_.encode_rows(new_rows, std::span(attributes.labels).subspan(reused_rows.size())));
+  return encoded;
+}
+
+proto::PartsReply PartCodec::encode_parts(std::span<const PartRows> parts,
+                                          std::span<const std::uint64_t> cached_hashes) const {
+  std::vector<std::uint32_t> owners;
+  std::vector<std::vector<std::uint32_t>> reused_rows(parts.size());
+  for (const auto [owner, row] : match_rows(parts, cached_hashes)) {
+    owners.push_back(owner);
+    if (owner > 0) reused_rows[owner - 1].push_back(row);
+  }
+  proto::PartsReply reply;
+  reply.set_cached_row_owners(compress_sequence(owners));
+  for (std::size_t index = 0; index < parts.size(); ++index) reply.add_parts();
+  run_parallel(parts.size(), [&](std::size_t index) {
+    *reply.mutable_parts(static_cast<int>(index)) = encode_part(parts[index], reused_rows[index]);
+  });
   return reply;
 }
 
-proto::EncodedPart PartCodec::complete_part(proto::PartReply reply, const QuantizedRows& cached_rows) const {
-  proto::EncodedPart part = std::move(*reply.mutable_part());
-  const std::size_t cached_row_count = cached_rows.get_row_count();
-  const std::vector<std::uint32_t> labels =
-      decompress_sequence(part.attributes().labels(), part.attributes().row_count(), anchors_.get_row_count());
-  check_argument(part.reused_row_count() <= std::min(cached_row_count, labels.size()),
-                 "cannot complete a part: reused_row_count={}, expected at most cached_row_count={} and row_count={}",
-                 part.reused_row_count(), cached_row_count, labels.size());
-  const std::vector<std::uint32_t> unused_rows =
-      decompress_sequence(reply.unused_rows(), cached_row_count - part.reused_row_count(), cached_row_count);
-  QuantizedRows reused_rows;
-  auto unused_row = unused_rows.begin();
-  for (std::size_t row = 0; row < cached_row_count; ++row) {
-    if (unused_row != unused_rows.end() && *unused_row == row) {
-      ++unused_row;
-    } else {
-      reused_rows.append_row(cached_rows, row);
-    }
-  }
-  check_argument(unused_row == unused_rows.end(), "cannot complete a part: its unused rows do not ascend");
-  part.set_reused_rows(reused_row_coder_.encode_rows(reused_rows, std::span(labels).first(part.reused_row_count())));
-  return part;
+std::vector<proto::EncodedPart> PartCodec::complete_parts(proto::PartsReply reply,
+                                                          const QuantizedRows& cached_rows) const {
+  std::vector<proto::EncodedPart> parts(std::from_range, *reply.mutable_parts() | std::views::as_rvalue);
+  std::vector<std::vector<QuantizedRows::RowReference>> references(parts.size() + 1);
+  for (std::size_t row = 0; const std::uint32_t owner : decompress_sequence(
+                                reply.cached_row_owners(), cached_rows.get_row_count(), references.size()))
+    references[owner].push_back({&cached_rows, row++});
+  run_parallel(parts.size(), [&](std::size_t index) {
+    proto::EncodedPart& part = parts[index];
+    const std::size_t row_count = references[index + 1].size();
+    check_argument(part.reused_row_count() == row_count && row_count <= part.attributes().row_count(),
+                   "cannot complete a part: reused_row_count={}, expected {} and at most row_count={}",
+                   part.reused_row_count(), row_count, part.attributes().row_count());
+    if (row_count == 0) return;
+    const std::vector<std::uint32_t> labels =
+        decompress_sequence(part.attributes().labels(), part.attributes().row_count(), anchors_.get_row_count());
+    QuantizedRows reused_rows;
+    reused_rows.append_scattered_rows(references[index + 1]);
+    part.set_reused_rows(reused_row_coder_.encode_rows(reused_rows, std::span(labels).first(row_count)));
+  });
+  return parts;
 }
 
 PartRows PartCodec::decode_part(const proto::EncodedPart& part) const {
@@ -170,19 +188,18 @@ PartRows PartCodec::decode_part(const proto::EncodedPart& part) const {
                  reused_row_count, labels.size());
   if (reused_row_count > 0)
     decoded.rows = reused_row_coder_.decode_rows(part.reused_rows(), labels.first(reused_row_count));
-  if (reused_row_count < labels.size())
-    decoded.rows.append_rows(new_row_coder_.decode_rows(part.new_rows(), labels.subspan(reused_row_count)));
-  decoded.sort_rows();
+  if (reused_row_count < labels.size()) {
+    QuantizedRows new_rows = new_row_coder_.decode_rows(part.new_rows(), labels.subspan(reused_row_count));
+    if (reused_row_count > 0) {
+      decoded.rows.append_rows(new_rows);
+    } else {
+      decoded.rows = std::move(new_rows);
+    }
+  }
+  decoded.sort_rows(header_.format_version());
   check_argument(decoded.compute_digest() == part.digest(), "cannot decode a part: digest={:016x}, expected {:016x}",
                  decoded.compute_digest(), part.digest());
   return decoded;
-}
-
-std::vector<double> PartCodec::rescale_weights(const RowAttributes& attributes, bool is_priority) const {
-  std::vector<double> weights = attributes.weights;
-  for (std::size_t row = 0; !is_priority && row < weights.size(); ++row)
-    weights[row] *= header_.anchor_factors(static_cast<int>(attributes.labels[row]));
-  return weights;
 }
 
 }  // namespace coreset

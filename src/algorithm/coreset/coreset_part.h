@@ -11,12 +11,13 @@
 
 namespace coreset {
 
-inline constexpr std::uint32_t kRegionFormatVersion = 1;
+inline constexpr std::uint32_t kRegionFormatVersion = 2;
 
-// A slice of one region's coreset. Every container has one entry per row.
+// Rows of one region's coreset. Every container has one entry per row.
 struct PartRows {
-  // Orders the rows by anchor, hash and weight, which depends only on the set of rows.
-  void sort_rows();
+  // Gives the rows an order that depends only on their set: by attributes and hash, or in version 1 by anchor, hash and
+  // weight.
+  void sort_rows(std::uint32_t format_version = kRegionFormatVersion);
   [[nodiscard]] std::uint64_t compute_digest() const;
 
   QuantizedRows rows;
@@ -29,6 +30,8 @@ proto::EncodedAnchors encode_anchors(MatrixView anchors, std::span<const float> 
                                      MatrixView predictions = {});
 Matrix decode_anchors(const proto::EncodedAnchors& encoded, std::size_t dimension, MatrixView predictions = {});
 
+const proto::PartLayout& get_layout(const proto::RegionHeader& header);
+
 // Encodes and decodes the parts of one region. Performs no I/O. Thread-safe.
 // Throws kInvalidArgument on malformed input, and if decoded rows do not have their part's digest.
 class PartCodec {
@@ -39,11 +42,14 @@ class PartCodec {
   [[nodiscard]] const proto::RegionHeader& get_header() const { return header_; }
   [[nodiscard]] MatrixView get_anchors() const { return anchors_; }
 
-  // Omits the values of the rows of the sorted `part` that have one of `cached_hashes`.
-  [[nodiscard]] proto::PartReply encode_part(const PartRows& part, std::span<const std::uint64_t> cached_hashes) const;
+  // Omits the values of the rows of the sorted `parts` that have one of `cached_hashes`. Parallel.
+  [[nodiscard]] proto::PartsReply encode_parts(std::span<const PartRows> parts,
+                                               std::span<const std::uint64_t> cached_hashes) const;
 
-  // Adds the omitted values, so that the part needs no other. `cached_rows` have encode_part's cached_hashes.
-  [[nodiscard]] proto::EncodedPart complete_part(proto::PartReply reply, const QuantizedRows& cached_rows) const;
+  // Adds the omitted values, so that each part needs no other. `cached_rows` have encode_parts' cached_hashes.
+  // Parallel.
+  [[nodiscard]] std::vector<proto::EncodedPart> complete_parts(proto::PartsReply reply,
+                                                               const QuantizedRows& cached_rows) const;
 
   // Returns sorted rows.
   [[nodiscard]] PartRows decode_part(const proto::EncodedPart& part) const;
@@ -53,10 +59,10 @@ class PartCodec {
     quantizer_.dequantize_rows(rows, output, visit_row);
   }
 
-  // Returns the weights with their anchors' factors.
-  [[nodiscard]] std::vector<double> rescale_weights(const RowAttributes& attributes, bool is_priority) const;
-
  private:
+  // `reused_rows` index `part`, in the order of the cached rows.
+  [[nodiscard]] proto::EncodedPart encode_part(const PartRows& part, std::span<const std::uint32_t> reused_rows) const;
+
   proto::RegionHeader header_;
   Matrix anchors_;
   RowQuantizer quantizer_;

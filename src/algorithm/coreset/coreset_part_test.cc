@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <ranges>
+
 #include "algorithm/coreset/coreset_plan.h"
 #include "base/error.h"
 #include "base/random.h"
@@ -17,8 +19,6 @@ proto::RegionHeader make_header(std::size_t anchor_count) {
   header.set_dimension(kDimension);
   *header.mutable_anchors() =
       encode_anchors(Matrix(anchor_count, kDimension, 1.0F / anchor_count), std::vector<float>(anchor_count));
-  header.mutable_anchor_factors()->resize(static_cast<int>(anchor_count), 1);
-  header.mutable_anchor_weights()->resize(static_cast<int>(anchor_count), 0);
   return header;
 }
 
@@ -34,6 +34,7 @@ PartRows make_part(std::uint64_t first_number, std::size_t row_count, std::size_
     precisions.push_back(quantizer.choose_precision(static_cast<std::uint16_t>(random.draw_bits()), 1));
     part.attributes.labels.push_back(random.draw_index(anchor_count));
     part.attributes.weights.push_back(1 << random.draw_index(4));
+    part.attributes.strata.push_back(random.draw_index(2));
   }
   part.rows = quantizer.quantize_rows(rows, precisions);
   part.sort_rows();
@@ -42,18 +43,25 @@ PartRows make_part(std::uint64_t first_number, std::size_t row_count, std::size_
 
 TEST(CoresetPartTest, CachedRowsSaveTheirBytesAndLeaveNoTrace) {
   const PartRows cached = make_part(0, 2000, 3);
-  const PartRows part = make_part(100, 2000, 7);
+  const std::array parts{make_part(100, 1000, 7), make_part(0, 0, 7), make_part(1100, 1000, 7)};
   const PartCodec codec(make_header(7));
 
-  const proto::PartReply full_reply = codec.encode_part(part, {});
-  const proto::PartReply reply = codec.encode_part(part, cached.hashes);
+  const proto::PartsReply full_reply = codec.encode_parts(parts, {});
+  const proto::PartsReply reply = codec.encode_parts(parts, cached.hashes);
 
-  EXPECT_EQ(reply.part().reused_row_count(), 1900);
-  EXPECT_LT(reply.ByteSizeLong(), full_reply.ByteSizeLong() / 20 + 2000);
-  for (const proto::EncodedPart& stored : {full_reply.part(), codec.complete_part(reply, cached.rows)}) {
-    const PartRows decoded = codec.decode_part(stored);
-    EXPECT_TRUE(decoded.rows == part.rows);
-    EXPECT_TRUE(decoded.attributes == part.attributes);
+  EXPECT_EQ(reply.parts(0).reused_row_count(), 1000);
+  EXPECT_EQ(reply.parts(2).reused_row_count(), 900);
+  EXPECT_LT(reply.ByteSizeLong(), full_reply.ByteSizeLong() / 20 + 3000);
+  for (const auto& stored : {codec.complete_parts(full_reply, {}), codec.complete_parts(reply, cached.rows)}) {
+    ASSERT_EQ(stored.size(), parts.size());
+    for (const auto [encoded, part] : std::views::zip(stored, parts)) {
+      const PartRows decoded = codec.decode_part(encoded);
+      EXPECT_TRUE(decoded.rows == part.rows);
+      EXPECT_TRUE(decoded.attributes == part.attributes);
+      RowAttributes attributes = decode_attributes(encoded.attributes(), 7);
+      attributes.sort_rows();
+      EXPECT_TRUE(attributes == part.attributes);
+    }
   }
 }
 
@@ -61,23 +69,24 @@ TEST(CoresetPartTest, EqualRowsMatchOneCachedRowEach) {
   const PartRows cached = make_part(0, 1, 1);
   PartRows part = cached;
   part.rows.append_rows(cached.rows);
-  part.attributes = {{0, 0}, {5, 3}};
+  part.attributes = {{0, 0}, {5, 3}, {0, 0}};
   part.sort_rows();
   const PartCodec codec(make_header(1));
 
-  const proto::PartReply reply = codec.encode_part(part, cached.hashes);
+  const proto::PartsReply reply = codec.encode_parts({&part, 1}, cached.hashes);
 
-  EXPECT_EQ(reply.part().reused_row_count(), 1);
-  EXPECT_EQ(codec.decode_part(codec.complete_part(reply, cached.rows)).attributes.weights, std::vector<double>({3, 5}));
+  EXPECT_EQ(reply.parts(0).reused_row_count(), 1);
+  EXPECT_EQ(codec.decode_part(codec.complete_parts(reply, cached.rows).front()).attributes.weights,
+            std::vector<double>({3, 5}));
 }
 
 TEST(CoresetPartTest, OtherCachedRowsFailTheDigest) {
   const PartRows part = make_part(0, 50, 2);
   const PartCodec codec(make_header(2));
 
-  const proto::EncodedPart stored = codec.complete_part(codec.encode_part(part, part.hashes), make_part(1, 50, 2).rows);
+  const auto stored = codec.complete_parts(codec.encode_parts({&part, 1}, part.hashes), make_part(1, 50, 2).rows);
 
-  EXPECT_THROW(std::ignore = codec.decode_part(stored), Error);
+  EXPECT_THROW(std::ignore = codec.decode_part(stored.front()), Error);
 }
 
 TEST(CoresetPartTest, EveryDitherSeedBelongsToTheRangeOfItsPart) {

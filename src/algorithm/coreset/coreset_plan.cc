@@ -12,9 +12,11 @@ namespace coreset {
 namespace {
 
 constexpr std::uint32_t kMaxPartCount = 1 << 16;
-// The solver starts on the first parts while the others arrive. Smaller parts would only add round trips.
-constexpr double kPreferredPartCount = 4;
-constexpr double kMinPartValueCount = 1 << 20;
+// The solver starts on the first parts while the others arrive. Each part adds about 600 bytes.
+constexpr double kPreferredRangeCount = 8;
+constexpr double kMinRangeValueCount = 1 << 20;
+// A job with an inherited plan can add a slice of about this share.
+constexpr double kMaxNewSliceShare = 0.25;
 // Of an inherited plan's coreset, over its size in the job that made the plan.
 constexpr double kMaxRowCountRatio = 1.25;
 
@@ -52,20 +54,16 @@ Outcome sum_outcomes(std::span<const proto::AnchorSummary> summaries, double rat
   return sum;
 }
 
-std::uint32_t count_parts(const JobPlan& plan, double row_count) {
-  const double part_row_count =
-      std::min(static_cast<double>(plan.part_row_count),
-               std::max(row_count / kPreferredPartCount, kMinPartValueCount / static_cast<double>(plan.dimension)));
-  return std::bit_ceil(
-      static_cast<std::uint32_t>(std::clamp<double>(std::ceil(row_count / part_row_count), 1, kMaxPartCount)));
+proto::CoresetPlan describe_rows(const Outcome& outcome) {
+  proto::CoresetPlan coreset_plan;
+  coreset_plan.set_expected_row_count(std::llround(outcome.priority_row_count + outcome.ordinary_row_count));
+  coreset_plan.set_expected_priority_row_count(std::llround(outcome.priority_row_count));
+  return coreset_plan;
 }
 
-proto::CoresetPlan divide_into_parts(const JobPlan& plan, const Outcome& outcome) {
-  proto::CoresetPlan coreset_plan;
-  coreset_plan.mutable_layout()->set_priority_part_count(count_parts(plan, outcome.priority_row_count));
-  coreset_plan.mutable_layout()->set_ordinary_part_count(count_parts(plan, outcome.ordinary_row_count));
-  coreset_plan.set_expected_row_count(std::llround(outcome.priority_row_count + outcome.ordinary_row_count));
-  return coreset_plan;
+double get_class_row_count(const proto::CoresetPlan& plan, bool is_priority) {
+  const auto priority_row_count = static_cast<double>(plan.expected_priority_row_count());
+  return is_priority ? priority_row_count : static_cast<double>(plan.expected_row_count()) - priority_row_count;
 }
 
 }  // namespace
@@ -111,16 +109,11 @@ std::vector<proto::CoresetPlan> plan_coreset(const JobPlan& plan, std::span<cons
 
   std::vector<proto::CoresetPlan> plans;
   for (const proto::AnchorSummary& summary : summaries) {
-    plans.push_back(divide_into_parts(plan, interpolate_outcome(summary, rate)));
+    plans.push_back(describe_rows(interpolate_outcome(summary, rate)));
     plans.back().set_rate(rate);
-    plans.back().set_explained_share(explained_share);
     plans.back().set_row_noise_cost(row_noise_cost);
   }
   return plans;
-}
-
-double compute_sample_cost(std::span<const proto::AnchorSummary> summaries, const proto::CoresetPlan& plan) {
-  return plan.is_complete() ? 0 : sum_outcomes(summaries, plan.rate()).get_sample_cost() + plan.row_noise_cost();
 }
 
 DeliveredError merge_outcomes(std::span<const proto::CoresetOutcome> outcomes, const proto::CoresetPlan& plan) {
@@ -156,13 +149,45 @@ std::optional<std::string> find_coreset_renewal_reason(const JobPlan& plan,
   return fmt::format("estimated_error={:.4f} exceeds epsilon={}", error, plan.epsilon);
 }
 
-std::vector<proto::CoresetPlan> plan_complete_coreset(const JobPlan& plan, std::span<const std::uint64_t> row_counts) {
+std::vector<proto::CoresetPlan> plan_complete_coreset(std::span<const std::uint64_t> row_counts) {
   std::vector<proto::CoresetPlan> plans;
   for (const std::uint64_t row_count : row_counts) {
-    plans.push_back(divide_into_parts(plan, {.priority_row_count = static_cast<double>(row_count)}));
+    plans.push_back(describe_rows({.priority_row_count = static_cast<double>(row_count)}));
     plans.back().set_is_complete(true);
   }
   return plans;
+}
+
+std::vector<double> list_slice_shares(std::span<const SliceSummary> slices) {
+  double weight = 0;
+  for (const SliceSummary& slice : slices) weight += slice.weight;
+  std::vector<double> shares;
+  for (const SliceSummary& slice : slices) shares.push_back(weight > 0 ? slice.weight / weight : 0);
+  return shares;
+}
+
+proto::PartLayout choose_layout(const JobPlan& plan, const proto::CoresetPlan& coreset_plan, double max_slice_share) {
+  const auto count_ranges = [&](bool is_priority) {
+    const double row_count = get_class_row_count(coreset_plan, is_priority);
+    const double min_count =
+        row_count * std::max(max_slice_share, kMaxNewSliceShare) / static_cast<double>(plan.part_row_count);
+    // Every sample has all priority rows, so their ranges only limit the size of a part.
+    const double preferred_count =
+        is_priority
+            ? 1
+            : std::min(kPreferredRangeCount, row_count * static_cast<double>(plan.dimension) / kMinRangeValueCount);
+    return std::bit_ceil(static_cast<std::uint32_t>(
+        std::clamp<double>(std::ceil(std::max(min_count, preferred_count)), 1, kMaxPartCount)));
+  };
+  proto::PartLayout layout;
+  layout.set_priority_part_count(count_ranges(true));
+  layout.set_ordinary_part_count(count_ranges(false));
+  return layout;
+}
+
+double estimate_part_row_count(const proto::CoresetPlan& plan, std::size_t part_index, double slice_share) {
+  const PartRange range = get_part_range(plan.layout(), part_index);
+  return slice_share * get_class_row_count(plan, range.is_priority) * (range.end_fraction - range.first_fraction);
 }
 
 std::size_t get_part_count(const proto::PartLayout& layout) {

@@ -7,6 +7,7 @@
 #include <string>
 
 #include "algorithm/plan/job_plan.h"
+#include "algorithm/plan/slices.h"
 #include "proto/coreset.pb.h"
 
 namespace coreset {
@@ -16,12 +17,10 @@ double sum_anchor_costs(std::span<const proto::AnchorSummary> summaries);
 double merge_explained_shares(std::span<const proto::AnchorSummary> summaries);
 
 // Returns each region's plan for the smallest coreset whose errors fit the budget relative to `cost`, or for the
-// largest that the summaries describe if none does.
+// largest that the summaries describe if none does. Neither this nor plan_complete_coreset sets layout or
+// explained_share.
 std::vector<proto::CoresetPlan> plan_coreset(const JobPlan& plan, std::span<const proto::AnchorSummary> summaries,
                                              double cost);
-
-// Returns DeliveredError::sample_cost. `plan` is that of any region.
-double compute_sample_cost(std::span<const proto::AnchorSummary> summaries, const proto::CoresetPlan& plan);
 
 // Returns the errors of the regions' coresets together. `plan` is that of any region.
 DeliveredError merge_outcomes(std::span<const proto::CoresetOutcome> outcomes, const proto::CoresetPlan& plan);
@@ -33,7 +32,7 @@ std::optional<std::string> find_coreset_renewal_reason(const JobPlan& plan,
                                                        std::span<const proto::CoresetOutcome> outcomes);
 
 // Returns the plans that send reservoirs of `row_counts` rows exactly.
-std::vector<proto::CoresetPlan> plan_complete_coreset(const JobPlan& plan, std::span<const std::uint64_t> row_counts);
+std::vector<proto::CoresetPlan> plan_complete_coreset(std::span<const std::uint64_t> row_counts);
 
 // The rows of one class whose dither seed, as a fraction of 2^16, is in [first_fraction, end_fraction).
 struct PartRange {
@@ -49,6 +48,15 @@ struct PartRange {
   double first_fraction = 0;
   double end_fraction = 1;
 };
+
+// Returns each slice's expected share of its region's rows.
+std::vector<double> list_slice_shares(std::span<const SliceSummary> slices);
+
+// Returns the layout of each slice of a region with `coreset_plan`, whose largest slice has `max_slice_share` of it.
+proto::PartLayout choose_layout(const JobPlan& plan, const proto::CoresetPlan& coreset_plan, double max_slice_share);
+
+// Returns the expected row count of a slice's part, if the slice has `slice_share` of the region.
+double estimate_part_row_count(const proto::CoresetPlan& plan, std::size_t part_index, double slice_share);
 
 // Throws kInvalidArgument unless both counts of `layout` are powers of two, up to 2^16.
 std::size_t get_part_count(const proto::PartLayout& layout);

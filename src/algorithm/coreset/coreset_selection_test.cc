@@ -1,10 +1,11 @@
 #include "algorithm/coreset/coreset_selection.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include <algorithm>
 #include <numeric>
 #include <optional>
+#include <ranges>
 
 #include "algorithm/coreset/coreset_part.h"
 #include "algorithm/coreset/coreset_plan.h"
@@ -52,6 +53,7 @@ class CoresetSelectionTest : public testing::Test {
 
   CoresetSelection select_rows(double cost_factor = 1) {
     coreset_plan = selector->freeze_plan(plan_coreset(plan, {&summary, 1}, cost_factor * summary.cost()).front());
+    coreset_plan.set_explained_share(summary.explained_share());
     return selector->select_rows(coreset_plan, RowQuantizer(kDimension, 0));
   }
 
@@ -92,6 +94,52 @@ TEST_F(CoresetSelectionTest, SelectionDeliversThePlannedRowsNoiseAndWeight) {
   EXPECT_NEAR(estimate_error(selection), plan.error_budget.get_planned_error(), 0.001);
   const std::vector<double> weights = list_weights(selection);
   EXPECT_NEAR(std::reduce(weights.begin(), weights.end()) / weights.size() / kRowWeight, 1, 1e-6);
+}
+
+TEST_F(CoresetSelectionTest, FrozenPlanSelectsEachRowAloneAndMatchesTheNewWeights) {
+  compute_anchors();
+  const CoresetSelection expected = select_rows();
+  const std::size_t kept_row_count = reservoir.weights.size() / 2;
+  for (std::size_t row = kept_row_count; row < reservoir.weights.size(); ++row) {
+    reservoir.weights[row] *= 1.3;
+    anchors.assignment.costs[row] *= 3;
+  }
+  const std::vector<double> base_weights(std::from_range, reservoir.weights);
+  for (double& weight : reservoir.weights) weight *= 1.1;
+
+  const CoresetSelection selection =
+      selector.emplace(reservoir, base_weights, anchors).select_rows(coreset_plan, RowQuantizer(kDimension, 0));
+
+  for (const auto [row, expected_row] : std::views::zip(selection.rows, expected.rows)) {
+    if (std::min(row.reservoir_index, expected_row.reservoir_index) >= kept_row_count) break;
+    ASSERT_EQ(
+        std::tie(row.reservoir_index, row.precision, row.is_priority, row.weight),
+        std::tie(expected_row.reservoir_index, expected_row.precision, expected_row.is_priority, expected_row.weight));
+  }
+  const std::vector<double> weights = list_weights(selection);
+  EXPECT_NEAR(std::reduce(weights.begin(), weights.end()) / weights.size() / kRowWeight, 1.1 * 1.15, 1e-6);
+}
+
+TEST_F(CoresetSelectionTest, PlanIsRenewedIfItsCoresetGrowsOrItsMeanCostsAreTooLow) {
+  compute_anchors();
+  select_rows();
+  proto::RegionHeader header;
+  header.set_dimension(kDimension);
+  *header.mutable_plan() = coreset_plan;
+  const Buffer<float> costs = anchors.assignment.costs;
+  const auto find_reason = [&](const std::function<float(std::size_t)>& get_cost_factor) {
+    for (std::size_t row = 0; row < costs.size(); ++row)
+      anchors.assignment.costs[row] = costs[row] * get_cost_factor(row);
+    const proto::CoresetOutcome outcome =
+        CoresetSelector(reservoir, {std::from_range, reservoir.weights}, anchors).forecast_outcome(header);
+    return find_coreset_renewal_reason(plan, {&header, 1}, {&outcome, 1}).value_or("none");
+  };
+
+  EXPECT_EQ(find_reason([](std::size_t) { return 1.05F; }), "none");
+  EXPECT_THAT(find_reason([](std::size_t) { return 2.0F; }), testing::HasSubstr("coreset_row_count"));
+  // The cost moves to one anchor, whose rows the reservoir cannot sample more often.
+  EXPECT_THAT(find_reason([](std::size_t row) { return row % kClusterCount == 0 ? 30.0F : 0.7F; }),
+              testing::HasSubstr("estimated_error"));
 }
 
 TEST_F(CoresetSelectionTest, LargerCoresetContainsTheSmallerOne) {

@@ -4,7 +4,9 @@
 
 #include <algorithm>
 #include <bit>
+#include <cmath>
 #include <limits>
+#include <ranges>
 
 #include "base/error.h"
 #include "base/message.h"
@@ -69,6 +71,17 @@ std::vector<double> decompress_magnitudes(std::string_view bytes, std::size_t co
   return values;
 }
 
+void RowAttributes::append_row(const RowAttributes& source, std::size_t row) {
+  labels.push_back(source.labels[row]);
+  weights.push_back(source.weights[row]);
+  strata.push_back(source.strata[row]);
+}
+
+void RowAttributes::sort_rows() {
+  const auto rows = std::views::zip(labels, weights, strata);
+  if (!std::ranges::is_sorted(rows)) std::ranges::sort(rows);
+}
+
 proto::RowAttributes encode_attributes(const RowAttributes& attributes) {
   std::vector<double> weights = attributes.weights;
   std::ranges::sort(weights);
@@ -83,6 +96,7 @@ proto::RowAttributes encode_attributes(const RowAttributes& attributes) {
   encoded.set_labels(compress_sequence(attributes.labels));
   encoded.set_weight_indexes(compress_sequence(weight_indexes));
   encoded.mutable_weights()->Assign(weights.begin(), weights.end());
+  encoded.set_strata(compress_sequence(attributes.strata));
   return encoded;
 }
 
@@ -91,6 +105,10 @@ RowAttributes decode_attributes(const proto::RowAttributes& encoded, std::size_t
   for (const std::uint32_t index :
        decompress_sequence(encoded.weight_indexes(), encoded.row_count(), encoded.weights_size()))
     attributes.weights.push_back(encoded.weights(static_cast<int>(index)));
+  check_argument(std::ranges::none_of(encoded.weights(), [](double weight) { return std::isnan(weight); }),
+                 "cannot decode row attributes: a weight is NaN");
+  attributes.strata = encoded.strata().empty() ? std::vector<std::uint32_t>(encoded.row_count())
+                                               : decompress_sequence(encoded.strata(), encoded.row_count(), UINT32_MAX);
   return attributes;
 }
 

@@ -5,6 +5,7 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <tuple>
 #include <vector>
 
 #include "proto/result.pb.h"
@@ -22,8 +23,14 @@ std::string compress_magnitudes(std::span<const double> values);
 std::vector<double> decompress_magnitudes(std::string_view bytes, std::size_t count);
 
 struct RowAttributes {
+  void append_row(const RowAttributes& source, std::size_t row);
+  [[nodiscard]] auto get_sort_key(std::size_t row) const { return std::tuple(labels[row], weights[row], strata[row]); }
+  // Gives the order of a decoded part without its values, unless its header has version 1.
+  void sort_rows();
+
   std::vector<std::uint32_t> labels;  // Each row's anchor.
   std::vector<double> weights;
+  std::vector<std::uint32_t> strata;  // See proto::RowAttributes.
 
   bool operator==(const RowAttributes&) const = default;
 };

@@ -1,30 +1,40 @@
 #include "coordinator/results/result_reader.h"
 
 #include <algorithm>
+#include <ranges>
 
-#include "algorithm/coreset/calibration.h"
+#include "algorithm/coreset/sample_assembly.h"
 #include "base/matrix_operations.h"
 #include "base/message.h"
+#include "base/parallel.h"
+#include "coordinator/results/stored_calibration.h"
 #include "coordinator/results/stored_parts.h"
 #include "coordinator/results/version1_reader.h"
 
 namespace coreset {
 namespace {
 
-constexpr std::size_t kSliceValueCount = 1 << 18;
+constexpr std::size_t kBlockValueCount = 1 << 18;
+// Consecutive stored parts form one part of the reader, and are decoded in parallel, until they have this many values.
+constexpr std::size_t kGroupValueCount = 4 << 20;
 
-// Reads format versions 2 and 3.
+// Reads format versions 2 to 4.
 class StoredCoresetReader final : public ResultReader {
  public:
   StoredCoresetReader(BlobReader& blobs, proto::StoredCoreset stored)
-      : blobs_(blobs),
-        stored_(std::move(stored)),
-        calibration_{{std::from_range, stored_.weight_factors()},
-                     {std::from_range, stored_.scales()},
-                     parse_matrix<double>(stored_.offsets(), stored_.dimension(), "stored offsets"),
-                     {std::from_range, stored_.appended_clusters()}} {
-    for (const std::string& key : stored_.header_keys()) codecs_.push_back(load_codec(blobs, key, stored_.dimension()));
-    check_tables();
+      : blobs_(blobs), stored_(std::move(stored)), calibration_(decode_calibration(stored_)) {
+    check_stored_fields(!has_shared_parts() || stored_.regions_size() == stored_.header_keys_size(), "regions");
+    for (int region = 0; region < stored_.header_keys_size(); ++region) regions_.push_back(load_region(region));
+    std::size_t value_count = kGroupValueCount;
+    for (const proto::CalibratedPart& part : stored_.parts()) {
+      check_stored_fields(part.region_index() < regions_.size(), "parts and header_keys");
+      if (value_count >= kGroupValueCount) {
+        groups_.emplace_back();
+        value_count = 0;
+      }
+      groups_.back().push_back(&part);
+      value_count += std::size_t{part.attributes().row_count()} * stored_.dimension();
+    }
   }
 
   [[nodiscard]] std::uint64_t get_row_count() const override {
@@ -34,77 +44,106 @@ class StoredCoresetReader final : public ResultReader {
   }
 
   // The last part holds the appended rows.
-  [[nodiscard]] std::size_t get_part_count() const override { return stored_.parts_size() + 1; }
+  [[nodiscard]] std::size_t get_part_count() const override { return groups_.size() + 1; }
 
   [[nodiscard]] PartVisitor decode_part(std::size_t part_index) const override {
-    const proto::CalibratedPart* part = find_part(part_index);
-    if (part == nullptr) return [this](const auto& visit_rows) { visit_appended_rows(visit_rows); };
-    return [this, clusters = decode_clusters(part_index), rows = load_rows(*part).rows](const auto& visit_rows) {
-      const std::size_t max_row_count = kSliceValueCount / stored_.dimension() + 1;
+    if (part_index == groups_.size()) return [this](const auto& visit_rows) { visit_appended_rows(visit_rows); };
+    std::vector<QuantizedRows::RowReference> references;
+    std::vector<std::uint32_t> clusters;
+    auto parts = std::make_shared<const std::vector<LabeledPart>>(decode_parts(groups_[part_index]));
+    for (const LabeledPart& part : *parts) {
+      clusters.append_range(part.clusters);
+      for (std::size_t row = 0; row < part.clusters.size(); ++row) references.push_back({&part.rows->rows, row});
+    }
+    return [this, parts, references = std::move(references), clusters = std::move(clusters)](const auto& visit_rows) {
+      const std::size_t max_row_count = kBlockValueCount / stored_.dimension() + 1;
       for (std::size_t first = 0; first < clusters.size(); first += max_row_count) {
-        Matrix slice(std::min(max_row_count, clusters.size() - first), stored_.dimension());
+        Matrix block(std::min(max_row_count, clusters.size() - first), stored_.dimension());
         QuantizedRows quantized;
-        for (std::size_t row = 0; row < slice.get_row_count(); ++row) quantized.append_row(rows, first + row);
-        codecs_.front()->dequantize_rows(quantized, slice.get_mutable_view(),
-                                         make_calibrator(std::span(clusters).subspan(first)));
-        scale_values(slice.get_mutable_view(), 1 / stored_.value_scale());
-        visit_rows(slice);
+        quantized.append_scattered_rows(std::span(references).subspan(first, block.get_row_count()));
+        regions_.front().codec->dequantize_rows(quantized, block.get_mutable_view(),
+                                                make_calibrator(std::span(clusters).subspan(first)));
+        scale_values(block.get_mutable_view(), 1 / stored_.value_scale());
+        visit_rows(block);
       }
     };
   }
 
   [[nodiscard]] std::vector<double> decode_weights(std::size_t part_index) const override {
-    const std::vector<std::uint32_t> clusters = decode_clusters(part_index);
-    std::vector<double> weights(clusters.size(), 1);
-    if (const proto::CalibratedPart* part = find_part(part_index)) {
-      const PartCodec& codec = *codecs_.at(part->region_index());
-      weights = codec.rescale_weights(decode_attributes(part->attributes(), codec.get_anchors().row_count),
-                                      get_range(*part).is_priority);
+    std::vector<double> weights;
+    if (part_index == groups_.size()) {
+      for (const std::uint32_t cluster : calibration_.appended_clusters)
+        weights.push_back(calibration_.weight_factors[cluster]);
+      return weights;
     }
-    for (std::size_t row = 0; row < weights.size(); ++row) weights[row] *= calibration_.weight_factors[clusters[row]];
+    for (const proto::CalibratedPart* part : groups_[part_index]) {
+      const std::size_t anchor_count = regions_[part->region_index()].codec->get_anchors().row_count;
+      RowAttributes attributes = decode_attributes(
+          has_shared_parts() ? load_encoded_part(*part).attributes() : part->attributes(), anchor_count);
+      if (has_shared_parts()) attributes.sort_rows();
+      weights.append_range(calibrate_weights(*part, attributes, list_clusters(*part, attributes)));
+    }
     return weights;
   }
 
-  [[nodiscard]] CoresetSample read_rows(SampleRange sample_range) override {
-    const auto [first_fraction, end_fraction, end_age] = sample_range;
-    std::vector<SampledPart> parts;
+  [[nodiscard]] CoresetSample read_rows(SampleRange range) override {
+    std::vector<SampledPart> samples;
     std::vector<std::uint32_t> clusters;
-    for (int index = 0; index < stored_.parts_size(); ++index) {
-      const PartRange part_range = get_range(stored_.parts(index));
-      const PartRange range{part_range.is_priority, first_fraction, end_fraction};
-      if (!range.is_priority && !range.overlaps(part_range)) continue;
-      parts.push_back(sample_part(*codecs_.at(stored_.parts(index).region_index()), load_rows(stored_.parts(index)),
-                                  decode_weights(index), range));
-      const std::vector<std::uint32_t> part_clusters = decode_clusters(index);
-      for (const std::size_t row : parts.back().row_indexes) clusters.push_back(part_clusters[row]);
+    for (std::vector<const proto::CalibratedPart*> parts : groups_) {
+      std::erase_if(parts, [&](const auto* part) { return !is_part_sampled(get_range(*part), part->age(), range); });
+      for (const auto [part, decoded] : std::views::zip(parts, decode_parts(parts))) {
+        const Region& region = regions_[part->region_index()];
+        SampledPart& sampled =
+            samples.emplace_back(region.codec.get(), &region.weights, get_range(*part).is_priority, decoded.rows);
+        sampled.select_rows(calibrate_weights(*part, decoded.rows->attributes, decoded.clusters), range);
+        for (const std::size_t row : sampled.row_indexes) clusters.push_back(decoded.clusters[row]);
+      }
     }
-    WeightedPoints sample = assemble_sample(parts, stored_.dimension(), make_calibrator(clusters));
     // The anchors' weights precede calibration, and the whole coreset has no sampling error for them to correct.
-    if (end_fraction - first_fraction == 1) {
-      sample.weights.clear();
-      for (const SampledPart& part : parts) sample.weights.append_range(part.weights);
-      sample.points.resize_rows(sample.weights.size());
-    }
-    scale_values(sample.points.get_mutable_view(), 1 / stored_.value_scale());
-    sample.weights.append_range(decode_weights(stored_.parts_size()));
+    const bool has_all_slices = range.end_age >= 1;
+    CoresetSample sample =
+        assemble_sample(samples, stored_.dimension(), has_all_slices && range.end_fraction - range.first_fraction < 1,
+                        make_calibrator(clusters));
+    Matrix& points = sample.rows.points;
+    scale_values(points.get_mutable_view(), 1 / stored_.value_scale());
+    if (!has_all_slices) return sample;
+    sample.rows.weights.append_range(decode_weights(groups_.size()));
+    sample.roles.resize(sample.rows.weights.size(), RowRole::kCertain);
     visit_appended_rows([&](MatrixView rows) {
-      const std::size_t first_row = sample.points.get_row_count();
-      sample.points.resize_rows(first_row + rows.row_count);
-      copy_rows(rows, sample.points.get_mutable_view().slice_rows(first_row, rows.row_count));
+      const std::size_t first_row = points.get_row_count();
+      points.resize_rows(first_row + rows.row_count);
+      copy_rows(rows, points.get_mutable_view().slice_rows(first_row, rows.row_count));
     });
-    return {.rows = sample, .roles = std::vector<RowRole>(sample.weights.size())};
+    return sample;
   }
 
  private:
-  void check_tables() const {
-    const std::size_t cluster_count = calibration_.scales.size();
-    check_stored_fields(
-        calibration_.weight_factors.size() == cluster_count && calibration_.offsets.get_row_count() == cluster_count,
-        "scales, weight_factors and offsets");
-    for (const std::uint32_t cluster : calibration_.appended_clusters)
-      check_stored_fields(cluster < cluster_count, "appended_clusters");
-    for (const proto::CalibratedPart& part : stored_.parts())
-      check_stored_fields(part.region_index() < codecs_.size(), "parts and header_keys");
+  struct Region {
+    std::unique_ptr<const PartCodec> codec;
+    RegionWeights weights;
+    std::vector<std::uint32_t> anchor_clusters;
+  };
+
+  struct LabeledPart {
+    std::shared_ptr<const PartRows> rows;
+    std::vector<std::uint32_t> clusters;
+  };
+
+  [[nodiscard]] bool has_shared_parts() const { return stored_.format_version() >= 4; }
+
+  [[nodiscard]] Region load_region(int region) const {
+    std::unique_ptr<const PartCodec> codec = load_codec(blobs_, stored_.header_keys(region), stored_.dimension());
+    const std::size_t anchor_count = codec->get_anchors().row_count;
+    if (has_shared_parts()) {
+      const proto::CalibratedRegion& stored = stored_.regions(region);
+      return {std::move(codec),
+              {stored.anchor_weights(), anchor_count, {std::from_range, stored_.stratum_factors()}},
+              decompress_sequence(stored.anchor_clusters(), anchor_count, calibration_.scales.size())};
+    }
+    proto::AnchorWeights anchor_weights;
+    *anchor_weights.mutable_factors() = codec->get_header().anchor_factors();
+    *anchor_weights.mutable_totals() = codec->get_header().anchor_weights();
+    return {std::move(codec), {std::move(anchor_weights), anchor_count, {}}};
   }
 
   // The result refers to `clusters`, which has each row's cluster.
@@ -128,31 +167,53 @@ class StoredCoresetReader final : public ResultReader {
     visit_rows(rows);
   }
 
-  // Returns null for the last part.
-  [[nodiscard]] const proto::CalibratedPart* find_part(std::size_t part_index) const {
-    return std::cmp_less(part_index, stored_.parts_size()) ? &stored_.parts(static_cast<int>(part_index)) : nullptr;
-  }
-
   [[nodiscard]] PartRange get_range(const proto::CalibratedPart& part) const {
-    return get_part_range(codecs_.at(part.region_index())->get_header().layout(), part.part_index());
+    return get_part_range(get_layout(regions_[part.region_index()].codec->get_header()), part.part_index());
   }
 
-  [[nodiscard]] PartRows load_rows(const proto::CalibratedPart& part) const {
-    PartRows rows = load_part(blobs_, part.key(), *codecs_.at(part.region_index()));
-    check_stored_fields(rows.rows.get_row_count() == part.attributes().row_count(), "row counts");
-    return rows;
+  [[nodiscard]] proto::EncodedPart load_encoded_part(const proto::CalibratedPart& part) const {
+    auto encoded = parse_message<proto::EncodedPart>(load_required_blob(blobs_, part.key()));
+    check_stored_fields(encoded.attributes().row_count() == part.attributes().row_count(), "row counts");
+    check_stored_fields(encoded.digest() == part.digest(), "part digests");
+    return encoded;
   }
 
-  [[nodiscard]] std::vector<std::uint32_t> decode_clusters(std::size_t part_index) const {
-    const proto::CalibratedPart* part = find_part(part_index);
-    if (part == nullptr) return calibration_.appended_clusters;
-    return decompress_sequence(part->clusters(), part->attributes().row_count(), calibration_.scales.size());
+  [[nodiscard]] std::vector<LabeledPart> decode_parts(std::span<const proto::CalibratedPart* const> parts) const {
+    std::vector<proto::EncodedPart> encoded;
+    for (const proto::CalibratedPart* part : parts) encoded.push_back(load_encoded_part(*part));
+    std::vector<LabeledPart> decoded(parts.size());
+    run_parallel(parts.size(), [&](std::size_t index) {
+      const PartCodec& codec = *regions_[parts[index]->region_index()].codec;
+      decoded[index].rows = std::make_shared<PartRows>(codec.decode_part(encoded[index]));
+      decoded[index].clusters = list_clusters(*parts[index], decoded[index].rows->attributes);
+    });
+    return decoded;
+  }
+
+  // Both take the attributes of the part's sorted rows.
+  [[nodiscard]] std::vector<std::uint32_t> list_clusters(const proto::CalibratedPart& part,
+                                                         const RowAttributes& attributes) const {
+    const std::size_t cluster_count = calibration_.scales.size();
+    if (!has_shared_parts()) return decompress_sequence(part.clusters(), attributes.labels.size(), cluster_count);
+    std::vector<std::uint32_t> predictions = attributes.labels;
+    for (std::uint32_t& label : predictions) label = regions_[part.region_index()].anchor_clusters[label];
+    return decode_clusters(part, std::move(predictions), cluster_count);
+  }
+
+  [[nodiscard]] std::vector<double> calibrate_weights(const proto::CalibratedPart& part,
+                                                      const RowAttributes& attributes,
+                                                      std::span<const std::uint32_t> clusters) const {
+    std::vector<double> weights =
+        regions_[part.region_index()].weights.rescale_weights(attributes, get_range(part).is_priority);
+    for (std::size_t row = 0; row < weights.size(); ++row) weights[row] *= calibration_.weight_factors[clusters[row]];
+    return weights;
   }
 
   BlobReader& blobs_;
   proto::StoredCoreset stored_;
   Calibration calibration_;
-  std::vector<std::unique_ptr<const PartCodec>> codecs_;
+  std::vector<Region> regions_;
+  std::vector<std::vector<const proto::CalibratedPart*>> groups_;
 };
 
 }  // namespace

@@ -2,8 +2,8 @@
 
 #include <gmock/gmock.h>
 
-#include "base/bytes.h"
 #include "base/error.h"
+#include "coordinator/results/stored_calibration.h"
 #include "coordinator/results/stored_parts.h"
 #include "coordinator/testing/memory_job_context.h"
 
@@ -17,10 +17,9 @@ class ResultReaderTest : public testing::Test {
     stored.set_format_version(kResultFormatVersion);
     stored.set_dimension(2);
     stored.set_value_scale(1);
-    stored.add_weight_factors(5);
-    stored.add_scales(1);
-    stored.set_offsets(view_bytes(std::array{3.0, 4.0}));
-    stored.add_appended_clusters(0);
+    Calibration calibration{{5}, {1}, Float64Matrix(1, 2), {0}};
+    std::ranges::copy(std::array{3.0, 4.0}, calibration.offsets.get_row(0).begin());
+    encode_calibration(calibration, {.weights = {5}, .costs = {0}}, stored);
   }
 
   WeightedPoints read_coreset() {

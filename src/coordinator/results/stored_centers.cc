@@ -14,18 +14,26 @@ namespace {
 
 constexpr const char* kCentersKey = "centers";
 constexpr std::uint32_t kFloat32FormatVersion = 1;
-// Format 3 has the bytes of format 2, but a reader must apply the origin of the job's record.
-constexpr std::uint32_t kCentersFormatVersion = 3;
+// From format 3 on, a reader must apply the origin of the job's record.
+constexpr std::uint32_t kCentersFormatVersion = 4;
 
 }  // namespace
 
-void store_centers(JobContext& context, Float64MatrixView centers, proto::JobResult& result) {
+void store_centers(JobContext& context, Float64MatrixView centers, proto::JobResult& result,
+                   std::map<std::string, std::string_view> other_blobs) {
   proto::StoredCenters stored;
   stored.set_format_version(kCentersFormatVersion);
-  stored.set_centers(view_bytes(centers.get_values()));
-  context.store_blob(kCentersKey, stored.SerializeAsString());
-  if (!std::ranges::contains(result.blob_keys(), kCentersKey)) result.add_blob_keys(kCentersKey);
-  result.set_has_float64_centers(!is_float32(centers));
+  stored.set_is_float32(is_float32(centers));
+  if (stored.is_float32()) {
+    stored.set_centers(view_bytes(convert_matrix<float>(centers).get_view().get_values()));
+  } else {
+    stored.set_centers(view_bytes(centers.get_values()));
+  }
+  const std::string serialized = stored.SerializeAsString();
+  other_blobs[kCentersKey] = serialized;
+  context.store_blobs(other_blobs);
+  result.add_blob_keys(kCentersKey);
+  result.set_has_float64_centers(!stored.is_float32());
   result.set_center_count(centers.row_count);
   result.set_digest(fmt::format("{:016x}", compute_checksum(stored.centers(), compute_checksum(result.digest()))));
 }
@@ -35,7 +43,7 @@ Float64Matrix load_centers(BlobReader& blobs, const proto::JobResult& result) {
     return convert_matrix<double>(
         decode_version1_centers(parse_message<proto::StoredResult>(load_required_blob(blobs, kResultKey))).get_view());
   const auto stored = parse_message<proto::StoredCenters>(load_required_blob(blobs, kCentersKey));
-  const bool is_float64 = stored.format_version() > kFloat32FormatVersion;
+  const bool is_float64 = stored.format_version() > kFloat32FormatVersion && !stored.is_float32();
   check_argument(stored.format_version() >= kFloat32FormatVersion && stored.format_version() <= kCentersFormatVersion,
                  "cannot read the stored centers: format_version={}, expected 1 to {}; upgrade this program",
                  stored.format_version(), kCentersFormatVersion);

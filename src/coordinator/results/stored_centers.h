@@ -6,8 +6,10 @@
 // A job whose centers differ from those inside its stored coreset, or that has no coreset, stores them separately.
 namespace coreset {
 
-// Stores `centers` as the job's, replacing any earlier ones, and adds them to the blob keys and the digest of `result`.
-void store_centers(JobContext& context, Float64MatrixView centers, proto::JobResult& result);
+// Stores `centers` as the job's, in one transaction with `other_blobs`, and adds them to the blob keys and the digest
+// of `result`.
+void store_centers(JobContext& context, Float64MatrixView centers, proto::JobResult& result,
+                   std::map<std::string, std::string_view> other_blobs = {});
 
 // Returns the centers of the job that has `blobs` and `result`. Throws kDataLoss if they are missing or damaged.
 [[nodiscard]] Float64Matrix load_centers(BlobReader& blobs, const proto::JobResult& result);

@@ -15,13 +15,31 @@ namespace coreset {
 
 // The blob that describes a done job's coreset: a proto::StoredCoreset, or in version 1 a proto::StoredResult.
 inline constexpr const char* kResultKey = "result";
-inline constexpr std::uint32_t kResultFormatVersion = 3;
+inline constexpr std::uint32_t kResultFormatVersion = 4;
 // A job selects a larger coreset if the estimated error of the previous one exceeds ε.
 inline constexpr int kMaxAttemptCount = 3;
 
-// The row cache finds other jobs' blobs by these keys. A job that is not done keeps them too.
-std::string get_header_key(int attempt, const std::string& region);
-std::string get_part_key(int attempt, const std::string& region, std::size_t part_index);
+// The blob with the proto::PartIndex of a region. A job that is not done keeps it too, for the row cache.
+std::string get_index_key(int attempt, const std::string& region);
+
+// The keys of one region's header and parts in one attempt of a job. Jobs with the same header have the same blobs
+// under the keys of their common slices, up to the division into reused and new rows.
+class RegionKeys {
+ public:
+  RegionKeys(std::string region, proto::PartIndex index) : region_(std::move(region)), index_(std::move(index)) {}
+
+  // Returns nothing if the job has stored no header in that attempt. The rows of a header of version 1 are one slice.
+  static std::optional<RegionKeys> load_keys(BlobReader& blobs, int attempt, const std::string& region);
+
+  [[nodiscard]] const proto::PartIndex& get_index() const { return index_; }
+  [[nodiscard]] std::string get_header_key() const;
+  [[nodiscard]] std::string get_part_key(std::size_t slice, std::size_t part_index) const;
+
+ private:
+  std::string region_;
+  proto::PartIndex index_;
+  std::optional<int> version1_attempt_;
+};
 
 // Throws kDataLoss, naming `fields`, unless `do_agree`. A checksum does not show that a blob was written correctly.
 void check_stored_fields(bool do_agree, std::string_view fields);
@@ -29,28 +47,9 @@ void check_stored_fields(bool do_agree, std::string_view fields);
 // These throw kDataLoss if `key` is missing.
 std::string load_required_blob(BlobReader& blobs, const std::string& key);
 std::unique_ptr<const PartCodec> load_codec(BlobReader& blobs, const std::string& key, std::size_t dimension);
-PartRows load_part(BlobReader& blobs, const std::string& key, const PartCodec& codec);
 
-// Returns the header of `region` that a job inherits from `source`: its last one, or for its rerun its first. Returns
-// nothing if that is missing or damaged, or has no plan.
-std::optional<proto::RegionHeader> load_plan_header(const SourceJob& source, bool is_rerun, const std::string& region);
-
-// The rows of one part that belong to a sample of the coreset.
-struct SampledPart {
-  const PartCodec* codec = nullptr;
-  QuantizedRows rows;
-  std::vector<double> weights;
-  std::vector<std::size_t> row_indexes;  // In the part.
-  std::vector<std::uint32_t> ordinary_labels;
-};
-
-// Returns all rows of a priority part. Of another, returns the rows in `range` with their weights divided by its width.
-SampledPart sample_part(const PartCodec& codec, const PartRows& part, std::span<const double> weights, PartRange range);
-
-// Returns the rows of `parts`, with each anchor's ordinary rows rescaled to their weight in the coreset. Then follows
-// each anchor for which the sample has too few rows, with the missing weight. So every sample has every cluster's
-// weight, however small. `visit_row` gets only the rows of `parts`, with their indexes in the result.
-WeightedPoints assemble_sample(std::span<const SampledPart> parts, std::size_t dimension,
-                               const UnroundedRowVisitor& visit_row = {});
+// Returns the header of the last coreset of `source` in `region`, or nothing if it is missing or damaged, or has no
+// plan.
+std::optional<proto::RegionHeader> load_plan_header(const SourceJob& source, const std::string& region);
 
 }  // namespace coreset

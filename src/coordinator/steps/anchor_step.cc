@@ -4,12 +4,7 @@
 
 namespace coreset {
 
-std::vector<proto::AnchorSummary> run_anchor_step(JobOperation& operation, const RegionClients& regions,
-                                                  const proto::CellFactors& cell_factors) {
-  proto::RelayLogEntry entry;
-  *entry.mutable_cell_factors() = cell_factors;
-  for (const auto& region : regions) region->append_entry(entry);
-
+std::vector<proto::AnchorSummary> run_anchor_step(JobOperation& operation, const RegionClients& regions) {
   operation.progress.start_step("anchors");
   proto::RelayRequest request;
   request.mutable_anchors();

@@ -8,7 +8,6 @@
 namespace coreset {
 
 // Has each relay compute its anchors, and returns what each region's coreset would be at each sampling rate.
-[[nodiscard]] std::vector<proto::AnchorSummary> run_anchor_step(JobOperation& operation, const RegionClients& regions,
-                                                                const proto::CellFactors& cell_factors);
+[[nodiscard]] std::vector<proto::AnchorSummary> run_anchor_step(JobOperation& operation, const RegionClients& regions);
 
 }  // namespace coreset

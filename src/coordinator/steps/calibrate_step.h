@@ -12,7 +12,7 @@ namespace coreset {
 
 struct LabeledCoreset {
   SampleMoments moments;
-  proto::StoredCoreset stored;  // Only the header keys and the parts are set.
+  proto::StoredCoreset stored;  // Without its version, units and calibration.
 };
 
 // Assigns every row of the coreset to its nearest partition center, in the background and as the parts arrive.

@@ -128,7 +128,7 @@ Float64Matrix align_constant_columns(Float64MatrixView centers, const proto::Row
   return scaled;
 }
 
-WeightedPoints read_drift_sample(ScaledCoreset& coreset, std::size_t k) {
+WeightedPoints read_drift_sample(CoresetSampler& coreset, std::size_t k) {
   const std::size_t row_count = std::max(kDriftRowCount, kDriftRowsPerCenter * k);
   return coreset.read_sample(0, choose_sample_fraction(coreset.get_row_count(), row_count));
 }
@@ -147,11 +147,11 @@ double compute_mean_cost(const proto::JobResult& result) {
 }
 
 // Returns `centers` in the order of the IDs of `source`, and sets the cluster sizes and the drift of `result`.
-Float64Matrix keep_segment_ids(Float64MatrixView centers, const SourceJob& source, ScaledCoreset& coreset,
+// The rows of `coreset` and `noise_cost` have `value_scale`.
+Float64Matrix keep_segment_ids(Float64MatrixView centers, const SourceJob& source, const proto::RowTransform& transform,
+                               CoresetSampler& coreset, double value_scale, double noise_cost,
                                proto::JobResult& result) {
   const proto::RowTransform& previous_transform = source.result.transform();
-  const proto::RowTransform& transform = result.transform();
-  const double value_scale = coreset.get_value_scale();
   const Float64Matrix previous = convert_centers(source, transform);
   EarlierSegments earlier{.centers = scale_centers(previous, value_scale),
                           .mean_cost = compute_mean_cost(source.result) * value_scale * value_scale};
@@ -166,9 +166,8 @@ Float64Matrix keep_segment_ids(Float64MatrixView centers, const SourceJob& sourc
     earlier.column_factors.assign_range(
         std::views::zip_transform(std::divides(), transform.scales(), previous_transform.scales()));
   }
-  const SegmentMatching matching = match_segments(
-      read_drift_sample(coreset, centers.row_count), std::move(earlier), scale_centers(centers, value_scale),
-      result.accuracy().distortion() * compute_mean_cost(result) * value_scale * value_scale);
+  const SegmentMatching matching = match_segments(read_drift_sample(coreset, centers.row_count), std::move(earlier),
+                                                  scale_centers(centers, value_scale), noise_cost);
   const auto cluster_sizes = result.cluster_sizes();
   result.clear_cluster_sizes();
   for (const std::size_t center : matching.order) result.add_cluster_sizes(cluster_sizes[static_cast<int>(center)]);
@@ -234,16 +233,18 @@ InitialCenters prepare_initial_centers(const SourceJob* warm_start, const proto:
                                             compute_value_scale(job.max_magnitude()))};
 }
 
-void finish_centers(JobOperation& operation, const proto::JobSetup& job, const SourceJob* warm_start,
-                    proto::JobResult& result) {
-  if (warm_start == nullptr) return;
+Float64Matrix finish_centers(JobOperation& operation, const proto::JobSetup& job, const proto::RowTransform& transform,
+                             const SourceJob* warm_start, const RefinedCenters& clusters, CoresetSampler& coreset,
+                             double noise_cost, proto::JobResult& result) {
+  const double value_scale = compute_value_scale(job.max_magnitude());
+  Float64Matrix centers = clusters.centers;
+  scale_values(centers.get_mutable_view(), 1 / value_scale);
+  result.mutable_cluster_sizes()->Assign(clusters.weights.begin(), clusters.weights.end());
+  if (warm_start == nullptr) return centers;
   operation.progress.start_step("finish");
-  JobContext& context = operation.dependencies.context;
-  ScaledCoreset coreset(context, job);
-  const Float64Matrix centers = load_centers(context, result);
-  const Float64Matrix ordered = keep_segment_ids(centers, *warm_start, coreset, result);
-  if (ordered != centers) store_centers(context, ordered, result);
+  centers = keep_segment_ids(centers, *warm_start, transform, coreset, value_scale, noise_cost, result);
   operation.progress.finish_step("finish");
+  return centers;
 }
 
 proto::JobResult recluster_coreset(JobOperation& operation, const proto::JobSetup& job, const SourceJob& source,
@@ -312,7 +313,11 @@ proto::JobResult recluster_coreset(JobOperation& operation, const proto::JobSetu
   result.mutable_solver()->set_iteration_count(start.solution.iteration_count);
   result.mutable_solver()->set_relocation_count(start.solution.relocation_count);
   scale_values(refined.centers.get_mutable_view(), 1 / value_scale);
-  if (warm_start != nullptr) refined.centers = keep_segment_ids(refined.centers, *warm_start, coreset, result);
+  if (warm_start != nullptr) {
+    const double noise_cost = result.accuracy().distortion() * compute_mean_cost(result) * value_scale * value_scale;
+    refined.centers =
+        keep_segment_ids(refined.centers, *warm_start, result.transform(), coreset, value_scale, noise_cost, result);
+  }
   store_centers(operation.dependencies.context, refined.centers, result);
   operation.progress.finish_step("solve");
   return result;

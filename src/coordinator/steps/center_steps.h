@@ -1,5 +1,6 @@
 #pragma once
 
+#include "algorithm/solver/refined_centers.h"
 #include "coordinator/relay_client/job_operation.h"
 #include "coordinator/steps/solve_step.h"
 #include "proto/protocol.pb.h"
@@ -14,9 +15,12 @@ namespace coreset {
 [[nodiscard]] InitialCenters prepare_initial_centers(const SourceJob* warm_start, const proto::JobSetup& job,
                                                      const proto::RowTransform& transform, ColumnMoments moments);
 
-// Orders the stored centers of `result` by the IDs of `warm_start`, and reports the drift.
-void finish_centers(JobOperation& operation, const proto::JobSetup& job, const SourceJob* warm_start,
-                    proto::JobResult& result);
+// Returns the centers of `clusters` without the value scale, in the order of the IDs of `warm_start`. Sets the cluster
+// sizes and the drift of `result`. `noise_cost` is the mean squared quantization error of the scaled rows of `coreset`.
+[[nodiscard]] Float64Matrix finish_centers(JobOperation& operation, const proto::JobSetup& job,
+                                           const proto::RowTransform& transform, const SourceJob* warm_start,
+                                           const RefinedCenters& clusters, CoresetSampler& coreset, double noise_cost,
+                                           proto::JobResult& result);
 
 // Solves for job.k() centers on the coreset of `source`.
 [[nodiscard]] proto::JobResult recluster_coreset(JobOperation& operation, const proto::JobSetup& job,

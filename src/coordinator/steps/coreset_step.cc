@@ -1,53 +1,70 @@
 #include "coordinator/steps/coreset_step.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <boost/scope/scope_exit.hpp>
+#include <ranges>
 
+#include "algorithm/coreset/part_batches.h"
+#include "base/hash.h"
 #include "base/message.h"
+#include "base/parallel.h"
 
 namespace coreset {
 namespace {
 
-// Per region. A part of cached rows is small, so this many are needed to hide the round trips.
+// Per region. A reply of cached rows is small, so this many are needed to hide the round trips.
 constexpr std::size_t kStreamCount = 8;
-constexpr std::size_t kDecoderCount = 8;
-// Of a part's expected row count. The hashes of a much larger coreset would take more bytes than its rows save.
-constexpr std::uint64_t kMaxCachedRowRatio = 4;
+// Of the expected row count. The hashes of a much larger coreset would take more bytes than its rows save.
+constexpr double kMaxCachedRowRatio = 4;
+
+RegionKeys make_keys(const std::string& region, const RegionCoresetRequest& request, const std::string& header) {
+  proto::PartIndex index;
+  index.set_header_digest(compute_checksum(header));
+  for (const SliceSummary& slice : request.slices) index.add_slice_digests(slice.digest);
+  *index.mutable_layout() = request.plan.layout();
+  return {region, std::move(index)};
+}
 
 }  // namespace
 
-CoresetTransfer::CoresetTransfer(JobOperation& operation, const RegionClients& regions, CoresetRequest request)
+CoresetTransfer::CoresetTransfer(JobOperation& operation, const RegionClients& regions, DecodedParts& decoded_parts,
+                                 CoresetRequest request)
     : operation_(operation),
+      decoded_parts_(decoded_parts),
       request_(std::move(request)),
       cached_jobs_(operation.dependencies.context.open_cached_jobs()) {
   operation.progress.start_step("coreset");
-  std::vector<BlobReader*> cache_sources;
-  if (request_.attempt > 0) cache_sources.push_back(&operation.dependencies.context);
-  for (const auto& job : cached_jobs_) cache_sources.push_back(job.get());
-
-  for (std::size_t region = 0; region < regions.size(); ++region) {
-    proto::RelayLogEntry entry;
-    const proto::PartLayout& layout = (*entry.mutable_coreset_plan() = request_.plans[region]).layout();
-    RegionClient& client = *regions[region];
-    client.append_entry(entry);
-    downloads_.emplace_back(client, client.get_log_size()).part_tasks.resize(get_part_count(layout));
-    for (std::size_t index = 0; index < get_part_count(layout); ++index) {
-      parts_.push_back({region, index, get_part_range(layout, index),
-                        get_part_key(request_.attempt, client.get_region().name(), index)});
+  for (const auto [client, region] : std::views::zip(regions, request_.regions)) {
+    if (region.inherited_header == nullptr) {
+      proto::RelayLogEntry entry;
+      *entry.mutable_coreset_plan() = region.plan;
+      client->append_entry(entry);
     }
+    downloads_.emplace_back(*client, client->get_log_size());
+    list_region_parts(downloads_.size() - 1);
   }
   std::ranges::stable_sort(
       parts_, {}, [](const PartLocation& part) { return std::pair(!part.range.is_priority, part.range.end_fraction); });
+  const std::set<std::string> stored_keys = link_blobs();
+  for (std::size_t region = 0; region < regions.size(); ++region) {
+    plan_batches(region, stored_keys);
+    open_download_count_ += 1 + downloads_[region].batches.size();
+  }
+  const auto stored_count = std::ranges::count_if(parts_, [](const PartLocation& part) { return !part.batch_index; });
+  operation.progress.advance_transfer(static_cast<double>(stored_count) / static_cast<double>(parts_.size()));
 
   boost::scope::scope_exit join_started_tasks([this] { join_tasks(); });
-  for (RegionDownload& download : downloads_) {
-    download.cache_task = start_task([&download, cache_sources, this] {
-      download.cache.emplace(cache_sources, download.client.get_region().name(), request_.dimension);
-    });
-    download.header_task = start_task([this, &download] { download_header(download); });
+  for (std::size_t region = 0; region < regions.size(); ++region) {
+    RegionDownload& download = downloads_[region];
+    const bool is_stored = download.keys && stored_keys.contains(download.keys->get_header_key());
+    download.header_task = start_task([this, region, is_stored] { download_header(region, is_stored); });
+    download.totals_task = start_task([this, region] { download_totals(region); });
+    download.batch_tasks.resize(download.batches.size());
+    for (std::size_t index = 0; index < download.batches.size(); ++index)
+      download.batch_tasks[index] = start_task([this, region, index] { download_batch(region, index); });
   }
-  for (const PartLocation& part : parts_)
-    downloads_[part.region].part_tasks[part.part_index] = start_task([this, &part] { download_part(part); });
   join_started_tasks.set_active(false);
 }
 
@@ -57,11 +74,11 @@ void CoresetTransfer::join_tasks() {
   const auto join_task = [](const std::shared_future<void>& task) {
     if (task.valid()) task.wait();
   };
-  if (finished_part_count_ < parts_.size()) operation_.stop_tasks();
+  if (open_download_count_ > 0) operation_.stop_tasks();
   for (const RegionDownload& download : downloads_) {
-    join_task(download.cache_task);
     join_task(download.header_task);
-    std::ranges::for_each(download.part_tasks, join_task);
+    join_task(download.totals_task);
+    std::ranges::for_each(download.batch_tasks, join_task);
   }
 }
 
@@ -69,79 +86,148 @@ std::shared_future<void> CoresetTransfer::start_task(std::function<void()> task)
   return operation_.dependencies.runtime.start_task([this, task = std::move(task)] { operation_.run_task(task); });
 }
 
-void CoresetTransfer::download_header(RegionDownload& download) {
+void CoresetTransfer::list_region_parts(std::size_t region) {
+  const RegionCoresetRequest& request = request_.regions[region];
+  const std::vector<double> shares = list_slice_shares(request.slices);
+  for (std::size_t index = 0; index < get_part_count(request.plan.layout()); ++index) {
+    for (std::size_t slice = 0; slice < shares.size(); ++slice) {
+      parts_.push_back({region, slice, index, get_part_range(request.plan.layout(), index), request.slices[slice].age,
+                        estimate_part_row_count(request.plan, index, shares[slice])});
+    }
+  }
+}
+
+std::set<std::string> CoresetTransfer::link_blobs() {
   JobContext& context = operation_.dependencies.context;
-  const std::string key = get_header_key(request_.attempt, download.client.get_region().name());
-  std::optional<std::string> blob = context.load_blob(key);
-  if (!blob) {
+  std::vector<std::string> keys;
+  for (auto [download, request] : std::views::zip(downloads_, request_.regions)) {
+    const std::string& name = download.client.get_region().name();
+    if (request.inherited_header != nullptr) {
+      download.header = request.inherited_header->SerializeAsString();
+    } else if (const auto stored = RegionKeys::load_keys(context, request_.attempt, name)) {
+      download.header = load_required_blob(context, stored->get_header_key());
+    }
+    if (download.header)
+      keys.push_back(download.keys.emplace(make_keys(name, request, *download.header)).get_header_key());
+  }
+  for (const PartLocation& part : parts_) {
+    if (const auto& region_keys = downloads_[part.region].keys)
+      keys.push_back(region_keys->get_part_key(part.slice, part.part_index));
+  }
+  return keys.empty() ? std::set<std::string>() : context.link_blobs(keys);
+}
+
+void CoresetTransfer::plan_batches(std::size_t region, const std::set<std::string>& stored_keys) {
+  RegionDownload& download = downloads_[region];
+  std::vector<PartLocation*> missing_parts;
+  std::vector<ExpectedPart> expected_parts;
+  for (PartLocation& part : parts_) {
+    if (part.region != region) continue;
+    if (download.keys && stored_keys.contains(download.keys->get_part_key(part.slice, part.part_index))) continue;
+    missing_parts.push_back(&part);
+    expected_parts.push_back({part.part_index, part.expected_row_count});
+  }
+  for (auto part = missing_parts.begin(); const std::size_t size : divide_into_batches(request_.plan, expected_parts)) {
+    download.batches.emplace_back(part, part + static_cast<std::ptrdiff_t>(size));
+    for (std::size_t index = 0; index < size; ++index) (*part++)->batch_index = download.batches.size() - 1;
+  }
+
+  RowCache& cache = download.cache.emplace(
+      download.client.get_region().name(), request_.plan.dimension,
+      std::set(std::from_range, request_.regions[region].slices | std::views::transform(&SliceSummary::digest)));
+  if (missing_parts.empty()) return;
+  cache.add_job(operation_.dependencies.context, request_.attempt);
+  for (const auto& job : cached_jobs_) cache.add_job(*job, kMaxAttemptCount);
+}
+
+void CoresetTransfer::download_header(std::size_t region, bool is_stored) {
+  RegionDownload& download = downloads_[region];
+  const std::string& name = download.client.get_region().name();
+  if (!download.header) {
     proto::RelayRequest request;
     request.mutable_header();
     auto header = parse_message<proto::RegionHeader>(download.client.call_relay("coreset", request, download.log_size));
-    if (!header.has_initial_centers()) *header.mutable_initial_centers() = request_.initial_centers;
-    context.store_blob(key, blob.emplace(header.SerializeAsString()));
+    *header.mutable_initial_centers() = request_.regions[region].initial_centers;
+    download.keys = make_keys(name, request_.regions[region], download.header.emplace(header.SerializeAsString()));
   }
-  download.codec = std::make_unique<PartCodec>(parse_message<proto::RegionHeader>(*blob));
+  const std::string header = std::exchange(download.header, std::nullopt).value();
+  const std::string header_key = download.keys.value().get_header_key();
+  const std::string index = download.keys.value().get_index().SerializeAsString();
+  std::map<std::string, std::string_view> blobs{{get_index_key(request_.attempt, name), index}};
+  if (!is_stored) blobs[header_key] = header;
+  operation_.dependencies.context.store_blobs(blobs);
+  download.codec = decoded_parts_.decode_header(header_key, header);
 }
 
-std::optional<proto::EncodedPart> CoresetTransfer::fetch_part(const PartLocation& part, const CachedParts& cached) {
-  RegionDownload& download = downloads_[part.region];
-  proto::RelayRequest request;
-  request.mutable_part()->set_part_index(part.part_index);
-  for (const proto::EncodedPart& cached_part : cached.parts)
-    request.mutable_part()->add_cached_parts()->set_digest(cached_part.digest());
-  const auto call_relay = [&] {
-    return parse_message<proto::PartReply>(download.client.call_relay("coreset", request, download.log_size));
-  };
-  proto::PartReply reply = call_relay();
-  if (reply.has_part() && reply.part().reused_row_count() == 0) return std::move(*reply.mutable_part());
-
-  QuantizedRows cached_rows;
-  try {
-    cached_rows = cached.decode_rows();
-  } catch (const Error&) {
-    return std::nullopt;
-  }
-  if (!reply.has_part()) {
-    for (std::size_t row = 0, index = 0; proto::CachedPart& listed : *request.mutable_part()->mutable_cached_parts()) {
-      const std::size_t end = row + cached.parts[index++].attributes().row_count();
-      for (; row < end; ++row) listed.add_hashes(cached_rows.compute_hash(row));
-    }
-    reply = call_relay();
-  }
-  return get_codec(part.region).complete_part(std::move(reply), cached_rows);
-}
-
-void CoresetTransfer::download_part(const PartLocation& part) {
-  RegionDownload& download = downloads_[part.region];
-  if (part.part_index >= kStreamCount) download.part_tasks[part.part_index - kStreamCount].get();
+void CoresetTransfer::download_totals(std::size_t region) {
+  RegionDownload& download = downloads_[region];
   JobContext& context = operation_.dependencies.context;
-  std::optional<proto::EncodedPart> encoded = context.load_blob(part.key).transform(parse_message<proto::EncodedPart>);
-  if (!encoded) {
-    download.cache_task.get();
-    const double row_count = static_cast<double>(request_.plans[part.region].expected_row_count()) *
-                             (part.range.end_fraction - part.range.first_fraction);
-    encoded = fetch_part(part, download.cache->find_parts(part.range, kMaxCachedRowRatio * std::llround(row_count)));
-    if (!encoded) encoded = fetch_part(part, {});
-    context.store_blob(part.key, encoded.value().SerializeAsString());
+  const std::string key = fmt::format("totals/{}/{}", request_.attempt, download.client.get_region().name());
+  std::optional<std::string> payload = context.load_blob(key);
+  if (!payload) {
+    proto::RelayRequest request;
+    request.mutable_coreset_totals();
+    payload = download.client.call_relay("coreset", request, download.log_size, CallPriority::kInteractive);
+    context.store_blob(key, *payload);
   }
-  reused_row_count_ += encoded->reused_row_count();
-  reused_size_bytes_ += encoded->reused_row_count() > 0 ? encoded->reused_rows().size() : 0;
-  operation_.progress.advance_transfer(1 / static_cast<double>(parts_.size()));
-  if (++finished_part_count_ == parts_.size()) operation_.progress.finish_step("coreset");
+  const auto totals = parse_message<proto::CoresetTotals>(*payload);
+  download.outcome = totals.outcome();
+  download.weights.emplace(totals.anchor_weights(), get_codec(region).get_anchors().row_count,
+                           request_.stratum_factors);
+  finish_download(0);
 }
 
-std::vector<std::string> CoresetTransfer::list_header_keys() const {
-  std::vector<std::string> keys;
-  keys.reserve(downloads_.size());
-  for (const RegionDownload& download : downloads_)
-    keys.push_back(get_header_key(request_.attempt, download.client.get_region().name()));
-  return keys;
+void CoresetTransfer::download_batch(std::size_t region, std::size_t batch_index) {
+  const RegionDownload& download = downloads_[region];
+  if (batch_index >= kStreamCount) download.batch_tasks[batch_index - kStreamCount].get();
+  const RegionCoresetRequest& request = request_.regions[region];
+  const std::span<const PartLocation* const> parts = download.batches[batch_index];
+  std::vector<RowCache::Query> queries;
+  for (const PartLocation* part : parts) queries.push_back({request.slices[part->slice].digest, part->range});
+  // The cached rows of a changed slice are candidates for every missing part of their range.
+  const std::vector<double> shares = list_slice_shares(request.slices);
+  double share = 0;
+  for (const PartLocation* part : download.batches | std::views::join) {
+    if (part->part_index >= parts.front()->part_index && part->part_index <= parts.back()->part_index)
+      share += shares[part->slice] * (part->range.end_fraction - part->range.first_fraction);
+  }
+  const double max_row_count =
+      kMaxCachedRowRatio * (share * static_cast<double>(request.plan.expected_row_count()) + 1);
+  download_parts(parts, download.cache.value().find_parts(queries, std::llround(max_row_count)));
+  finish_download(parts.size());
+}
+
+void CoresetTransfer::download_parts(std::span<const PartLocation* const> parts,
+                                     const RowCache::CachedParts& cached) const {
+  const std::size_t region = parts.front()->region;
+  const RegionDownload& download = downloads_[region];
+  PartFetch fetch{
+      download.client, download.log_size, download.priority, {}, [&] -> const PartCodec& { return get_codec(region); }};
+  const std::size_t slice_part_count = get_part_count(request_.regions[region].plan.layout());
+  for (const PartLocation* part : parts)
+    fetch.part_numbers.push_back(part->slice * slice_part_count + part->part_index);
+  std::vector<std::string> values;
+  for (const proto::EncodedPart& encoded : fetch_parts(fetch, cached)) values.push_back(encoded.SerializeAsString());
+  std::map<std::string, std::string_view> blobs;
+  for (const auto [part, value] : std::views::zip(parts, values))
+    blobs[get_keys(region).get_part_key(part->slice, part->part_index)] = value;
+  operation_.dependencies.context.store_blobs(blobs);
+}
+
+void CoresetTransfer::finish_download(std::size_t part_count) {
+  operation_.progress.advance_transfer(static_cast<double>(part_count) / static_cast<double>(parts_.size()));
+  if (--open_download_count_ == 0) operation_.progress.finish_step("coreset");
 }
 
 std::uint64_t CoresetTransfer::get_row_count() const {
   std::uint64_t row_count = 0;
-  for (const proto::CoresetPlan& plan : request_.plans) row_count += plan.expected_row_count();
+  for (const RegionCoresetRequest& region : request_.regions) row_count += region.plan.expected_row_count();
   return row_count;
+}
+
+const RegionKeys& CoresetTransfer::get_keys(std::size_t region) const {
+  downloads_[region].header_task.get();
+  return downloads_[region].keys.value();
 }
 
 const PartCodec& CoresetTransfer::get_codec(std::size_t region) const {
@@ -149,51 +235,79 @@ const PartCodec& CoresetTransfer::get_codec(std::size_t region) const {
   return *downloads_[region].codec;
 }
 
-PartRows CoresetTransfer::read_part(const PartLocation& part) const {
-  downloads_[part.region].part_tasks[part.part_index].get();
-  return load_part(operation_.dependencies.context, part.key, get_codec(part.region));
+const RegionWeights& CoresetTransfer::get_weights(std::size_t region) const {
+  downloads_[region].totals_task.get();
+  return downloads_[region].weights.value();
+}
+
+std::shared_ptr<const PartRows> CoresetTransfer::read_part(const PartLocation& part) const {
+  if (part.batch_index) downloads_[part.region].batch_tasks[*part.batch_index].get();
+  const PartCodec& codec = get_codec(part.region);
+  const std::string key = get_keys(part.region).get_part_key(part.slice, part.part_index);
+  const auto decode_part = [&](bool is_linked) {
+    const auto decoded = decoded_parts_.read_part(operation_.dependencies.context, key, codec, part.range);
+    reuses_.lock()->try_emplace(&part, is_linked ? decoded->size : decoded->reused_size);
+    return std::shared_ptr<const PartRows>(decoded, &decoded->rows);
+  };
+  const RegionCoresetRequest& request = request_.regions[part.region];
+  try {
+    return decode_part(request_.can_reuse_rows && !part.batch_index && request.inherited_header != nullptr &&
+                       request.slices[part.slice].is_inherited);
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::kDataLoss && error.get_code() != ErrorCode::kInvalidArgument) throw;
+    spdlog::warn("job_id={} downloads key={} again: {}", operation_.specification.job_id(), key, error.what());
+  }
+  download_parts(std::array{&part}, {});
+  return decode_part(false);
 }
 
 CoresetSample CoresetTransfer::read_rows(SampleRange range) {
-  const auto [first_fraction, end_fraction, end_age] = range;
-  std::vector<PartLocation> parts = parts_;
-  std::erase_if(parts, [&](const PartLocation& part) {
-    return !part.range.is_priority && !part.range.overlaps({false, first_fraction, end_fraction});
-  });
+  std::vector<const PartLocation*> parts;
+  for (const PartLocation& part : parts_) {
+    if (is_part_sampled(part.range, part.age, range)) parts.push_back(&part);
+  }
   std::vector<SampledPart> samples(parts.size());
-  run_concurrently(operation_.dependencies.runtime, parts.size(), kDecoderCount, [&](std::size_t index) {
-    operation_.run_task([&] {
-      const bool is_priority = parts[index].range.is_priority;
-      const PartCodec& codec = get_codec(parts[index].region);
-      const PartRows rows = read_part(parts[index]);
-      samples[index] = sample_part(codec, rows, codec.rescale_weights(rows.attributes, is_priority),
-                                   {is_priority, first_fraction, end_fraction});
-    });
+  // The stored parts are decoded while the others arrive.
+  std::vector<std::size_t> order(std::from_range, std::views::iota(0UZ, parts.size()));
+  std::ranges::stable_partition(order, [&](std::size_t index) { return !parts[index]->batch_index; });
+  run_concurrently(operation_.dependencies.runtime, parts.size(), get_thread_count(), [&](std::size_t position) {
+    operation_.run_task([&] { samples[order[position]].part = read_part(*parts[order[position]]); });
   });
-  CoresetSample sample{assemble_sample(samples, request_.dimension)};
-  sample.roles.resize(sample.rows.weights.size());
-  return sample;
+  for (auto [sample, part] : std::views::zip(samples, parts))
+    sample = {&get_codec(part->region), &get_weights(part->region), part->range.is_priority, std::move(sample.part)};
+  run_parallel(samples.size(), [&](std::size_t index) {
+    SampledPart& sample = samples[index];
+    sample.select_rows(sample.region_weights->rescale_weights(sample.part->attributes, sample.is_priority), range);
+  });
+  return assemble_sample(samples, request_.plan.dimension, range.end_age >= 1);
 }
 
 DeliveredError CoresetTransfer::get_delivered_error() const {
-  DeliveredError error;
-  for (std::size_t region = 0; region < downloads_.size(); ++region) {
-    error.anchor_cost += get_codec(region).get_header().anchor_cost();
-    error.variance += get_codec(region).get_header().variance();
-    error.noise_cost += get_codec(region).get_header().noise_cost();
+  std::vector<proto::CoresetOutcome> outcomes;
+  for (const RegionDownload& download : downloads_) {
+    download.totals_task.get();
+    outcomes.push_back(download.outcome);
   }
-  return error;
+  return merge_outcomes(outcomes, request_.regions.front().plan);
 }
 
-proto::Reuse CoresetTransfer::wait_for_parts() const {
+void CoresetTransfer::wait_for_parts() const {
   for (const RegionDownload& download : downloads_) {
-    download.header_task.get();
-    for (const auto& task : download.part_tasks) task.get();
+    download.totals_task.get();
+    for (const auto& task : download.batch_tasks) task.get();
   }
-  proto::Reuse reuse;
-  reuse.set_row_count(reused_row_count_);
-  reuse.set_size_bytes(reused_size_bytes_);
-  return reuse;
+}
+
+proto::Reuse CoresetTransfer::count_reused_rows() const {
+  for (const PartLocation& part : parts_) {
+    if (!reuses_.lock()->contains(&part)) std::ignore = read_part(part);
+  }
+  proto::Reuse total;
+  for (const auto reuses = reuses_.lock(); const proto::Reuse& reuse : *reuses | std::views::values) {
+    total.set_row_count(total.row_count() + reuse.row_count());
+    total.set_size_bytes(total.size_bytes() + reuse.size_bytes());
+  }
+  return total;
 }
 
 }  // namespace coreset

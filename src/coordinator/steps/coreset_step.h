@@ -5,78 +5,112 @@
 #include <deque>
 #include <functional>
 #include <future>
+#include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <span>
 #include <vector>
 
-#include "algorithm/coreset/coreset_sampler.h"
-#include "coordinator/relay_client/region_client.h"
-#include "coordinator/results/row_cache.h"
+#include "algorithm/coreset/sample_assembly.h"
+#include "algorithm/plan/slices.h"
+#include "coordinator/results/decoded_parts.h"
+#include "coordinator/steps/part_fetch.h"
 
 namespace coreset {
 
+struct RegionCoresetRequest {
+  std::vector<SliceSummary> slices;
+  proto::CoresetPlan plan;
+  // If set, it is in the relay's log and has `plan`.
+  const proto::RegionHeader* inherited_header = nullptr;
+  // The predictions of the region's anchors.
+  proto::EncodedAnchors initial_centers;
+};
+
 struct CoresetRequest {
+  JobPlan plan;
   int attempt = 0;
-  std::size_t dimension = 0;
-  std::vector<proto::CoresetPlan> plans;  // Per region.
-  proto::EncodedAnchors initial_centers;  // As in the anchor step.
+  std::vector<RegionCoresetRequest> regions;
+  std::vector<double> stratum_factors;
+  bool can_reuse_rows = false;  // See JobSources.
 };
 
 struct PartLocation {
   std::size_t region = 0;
+  std::size_t slice = 0;
   std::size_t part_index = 0;
   PartRange range;
-  std::string key;
+  double age = 0;
+  double expected_row_count = 0;
+  // Of the request that downloads it. Unset if the job had or linked the part when the transfer began.
+  std::optional<std::size_t> batch_index;
 };
 
-// Has the relays select the coreset, and downloads it into the job's blobs in the background. Rows that an earlier job
-// or attempt stored do not cross the links again, and neither does a stored part. Thread-safe.
+// Gives the job the blobs of its coreset, in the background. It links those that the source of its plan has, and has
+// the relays send the others, without the rows that an earlier job or attempt stored. Thread-safe.
 class CoresetTransfer final : public CoresetSampler {
  public:
-  // The references must outlive the object.
-  CoresetTransfer(JobOperation& operation, const RegionClients& regions, CoresetRequest request);
+  // The references, and the inherited headers, must outlive the object.
+  CoresetTransfer(JobOperation& operation, const RegionClients& regions, DecodedParts& decoded_parts,
+                  CoresetRequest request);
   // Stops the operation if downloads are still running, and waits for them.
   ~CoresetTransfer() override;
 
+  [[nodiscard]] const CoresetRequest& get_request() const { return request_; }
   // In ascending order of fraction, after the priority parts, which is about their order of arrival.
   [[nodiscard]] std::span<const PartLocation> list_parts() const { return parts_; }
-  [[nodiscard]] std::vector<std::string> list_header_keys() const;
   [[nodiscard]] std::uint64_t get_row_count() const override;
 
   // The others wait for the downloads that they need.
+  [[nodiscard]] const RegionKeys& get_keys(std::size_t region) const;
   [[nodiscard]] const PartCodec& get_codec(std::size_t region) const;
-  [[nodiscard]] PartRows read_part(const PartLocation& part) const;
+  [[nodiscard]] const RegionWeights& get_weights(std::size_t region) const;
+  // `part` is an element of list_parts(). Downloads it again if its blob is damaged.
+  [[nodiscard]] std::shared_ptr<const PartRows> read_part(const PartLocation& part) const;
   [[nodiscard]] CoresetSample read_rows(SampleRange range) override;
   [[nodiscard]] DeliveredError get_delivered_error() const;
-  proto::Reuse wait_for_parts() const;
+  void wait_for_parts() const;
+  // Returns the rows that did not cross a link. Reads each part that has not been read.
+  [[nodiscard]] proto::Reuse count_reused_rows() const;
 
  private:
   struct RegionDownload {
     RegionClient& client;
     std::size_t log_size;
-    std::shared_future<void> cache_task;
-    std::optional<RowCache> cache;
+    std::optional<std::string> header;  // Until header_task has decoded it.
+    std::optional<RegionKeys> keys;
     std::shared_future<void> header_task;
-    std::unique_ptr<const PartCodec> codec;
-    std::vector<std::shared_future<void>> part_tasks;
+    std::shared_ptr<const PartCodec> codec;
+    std::shared_future<void> totals_task;
+    proto::CoresetOutcome outcome;
+    std::optional<RegionWeights> weights;
+    std::optional<RowCache> cache;
+    CallPriority priority = CallPriority::kBulk;
+    std::vector<std::vector<const PartLocation*>> batches;
+    std::vector<std::shared_future<void>> batch_tasks;
   };
 
   std::shared_future<void> start_task(std::function<void()> task);
   void join_tasks();
-  void download_header(RegionDownload& download);
-  void download_part(const PartLocation& part);
-  // Returns nothing if `cached` is damaged.
-  std::optional<proto::EncodedPart> fetch_part(const PartLocation& part, const CachedParts& cached);
+  void list_region_parts(std::size_t region);
+  // Returns the keys of the headers and parts that the job then has.
+  std::set<std::string> link_blobs();
+  void plan_batches(std::size_t region, const std::set<std::string>& stored_keys);
+  void download_header(std::size_t region, bool is_stored);
+  void download_totals(std::size_t region);
+  void download_batch(std::size_t region, std::size_t batch_index);
+  void download_parts(std::span<const PartLocation* const> parts, const RowCache::CachedParts& cached) const;
+  void finish_download(std::size_t part_count);
 
   JobOperation& operation_;
+  DecodedParts& decoded_parts_;
   CoresetRequest request_;
   std::vector<std::unique_ptr<BlobReader>> cached_jobs_;
   std::vector<PartLocation> parts_;
   std::deque<RegionDownload> downloads_;
-  std::atomic<std::size_t> finished_part_count_ = 0;
-  std::atomic<std::uint64_t> reused_row_count_ = 0;
-  std::atomic<std::uint64_t> reused_size_bytes_ = 0;
+  std::atomic<std::size_t> open_download_count_ = 0;
+  mutable Guarded<std::map<const PartLocation*, proto::Reuse>> reuses_;
 };
 
 }  // namespace coreset

@@ -71,6 +71,8 @@ proto::PinRequest make_pin_request(const proto::Region& region, const proto::Ver
 proto::JobResult cluster_rows(JobOperation& operation, RegionClients& regions, std::vector<proto::RegionSetup>& setups,
                               const JobSources& sources) {
   proto::JobSetup job = setups.front().job();
+  DecodedParts decoded_parts(operation.dependencies.runtime);
+  if (sources.plan_source != nullptr && sources.can_reuse_rows) decoded_parts.start_prefetch(*sources.plan_source);
   ReservoirSteps steps(operation, regions, setups);
   MeasureOutcome measured = steps.measure_rows();
   InitialCenters initial_centers;
@@ -85,8 +87,9 @@ proto::JobResult cluster_rows(JobOperation& operation, RegionClients& regions, s
   initial_centers.is_final =
       sources.is_warm_start_final && sources.warm_start->result.solver().refinement_round_count() > 0 &&
       decode_transform(sources.warm_start->result.transform(), job.dimension()).origin == column_transform.origin;
-  proto::JobResult result =
-      summarize_reservoirs(operation, regions, job, outcome, initial_centers, steps.get_shared_centers());
+  proto::JobResult result = summarize_reservoirs(
+      operation, regions, {job, transform, sources, initial_centers, steps.get_shared_centers(), decoded_parts},
+      outcome);
   steps.store_plan(outcome, result);
   const RoundingOutcome rounding = check_rounding_errors(job, measured, outcome, result.estimated_cost());
   result.set_has_float64_coreset(
@@ -107,7 +110,6 @@ proto::JobResult cluster_rows(JobOperation& operation, RegionClients& regions, s
     result.mutable_exact_fit()->set_rounding_cost(cost_factor * rounding.rounding_cost);
   }
   result.set_estimated_cost(cost_factor * result.estimated_cost());
-  finish_centers(operation, job, sources.warm_start, result);
   return result;
 }
 

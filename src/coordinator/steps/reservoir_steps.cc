@@ -67,9 +67,8 @@ ReservoirOutcome ReservoirSteps::inherit_plan(MeasureOutcome& measured, const Jo
   std::vector<proto::RegionHeader> headers;
   for (const auto& region : regions_) {
     proto::RelayLogEntry entry;
-    *entry.mutable_inherited_header() =
-        headers.emplace_back(load_plan_header(*sources.plan_source, /*is_rerun=*/false, region->get_region().name())
-                                 .value_or(proto::RegionHeader()));
+    *entry.mutable_inherited_header() = headers.emplace_back(
+        load_plan_header(*sources.plan_source, region->get_region().name()).value_or(proto::RegionHeader()));
     if (headers.back().has_plan()) region->append_entry(entry, proto::ENTRY_SCOPE_INHERITED);
   }
   initial_centers_ = get_initial_centers(inherited.index_plan.transform());

@@ -1,34 +1,29 @@
 #include "coordinator/steps/store_step.h"
 
 #include "base/hash.h"
-#include "base/matrix_operations.h"
 #include "base/value_scale.h"
+#include "coordinator/results/stored_calibration.h"
 #include "coordinator/results/stored_centers.h"
 #include "coordinator/results/stored_parts.h"
 
 namespace coreset {
 
 void run_store_step(JobOperation& operation, const proto::JobSetup& job, proto::StoredCoreset stored,
-                    const Calibration& calibration, const RefinedCenters& clusters, proto::JobResult& result) {
+                    const Calibration& calibration, const RefinedCenters& clusters, Float64MatrixView centers,
+                    proto::JobResult& result) {
   operation.progress.start_step("store");
   const double value_scale = compute_value_scale(job.max_magnitude());
   stored.set_format_version(kResultFormatVersion);
   stored.set_dimension(job.dimension());
   stored.set_value_scale(value_scale);
-  stored.mutable_weight_factors()->Assign(calibration.weight_factors.begin(), calibration.weight_factors.end());
-  stored.mutable_scales()->Assign(calibration.scales.begin(), calibration.scales.end());
-  stored.set_offsets(view_bytes(calibration.offsets.get_view().get_values()));
-  stored.mutable_appended_clusters()->Assign(calibration.appended_clusters.begin(),
-                                             calibration.appended_clusters.end());
+  encode_calibration(calibration, clusters, stored);
   const std::string serialized = stored.SerializeAsString();
   JobContext& context = operation.dependencies.context;
   operation.check_running();
-  context.store_blob(kResultKey, serialized);
 
   // The parts' blobs depend on what was cached, but their digests in `stored` do not.
   result.set_digest(fmt::format("{:016x}", compute_checksum(serialized)));
   result.add_blob_keys(kResultKey);
-  result.mutable_blob_keys()->MergeFrom(stored.header_keys());
   result.set_coreset_row_count(calibration.appended_clusters.size());
   for (const proto::CalibratedPart& part : stored.parts()) {
     result.add_blob_keys(part.key());
@@ -37,10 +32,7 @@ void run_store_step(JobOperation& operation, const proto::JobSetup& job, proto::
   result.set_point_count(job.row_count());
   result.set_dimension(job.dimension());
   result.set_estimated_cost(clusters.estimated_cost / value_scale / value_scale);
-  result.mutable_cluster_sizes()->Assign(clusters.weights.begin(), clusters.weights.end());
-  Float64Matrix centers = clusters.centers;
-  scale_values(centers.get_mutable_view(), 1 / value_scale);
-  store_centers(context, centers, result);
+  store_centers(context, centers, result, {{kResultKey, serialized}});
   operation.progress.finish_step("store");
 }
 

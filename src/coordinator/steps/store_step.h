@@ -7,9 +7,10 @@
 
 namespace coreset {
 
-// Stores the description of the coreset, whose header keys and parts `stored` has, and the centers. Sets the fields of
-// `result` that describe them. The caller commits it.
+// Stores the description of the coreset, whose regions and parts `stored` has, and `centers`. Sets the fields of
+// `result` that describe them, except for the headers' blob keys. The caller commits it.
 void run_store_step(JobOperation& operation, const proto::JobSetup& job, proto::StoredCoreset stored,
-                    const Calibration& calibration, const RefinedCenters& clusters, proto::JobResult& result);
+                    const Calibration& calibration, const RefinedCenters& clusters, Float64MatrixView centers,
+                    proto::JobResult& result);
 
 }  // namespace coreset

@@ -4,9 +4,11 @@
 
 #include <algorithm>
 #include <optional>
+#include <ranges>
 
 #include "coordinator/steps/anchor_step.h"
 #include "coordinator/steps/calibrate_step.h"
+#include "coordinator/steps/center_steps.h"
 #include "coordinator/steps/coreset_step.h"
 #include "coordinator/steps/refine_step.h"
 #include "coordinator/steps/solve_step.h"
@@ -15,50 +17,121 @@
 namespace coreset {
 namespace {
 
-// Returns the row counts of the remaining reservoirs.
-std::vector<std::uint64_t> remove_empty_regions(RegionClients& regions, std::vector<std::uint64_t> row_counts) {
-  for (std::size_t region = 0; region < regions.size(); ++region) {
-    if (row_counts[region] == 0) regions[region].reset();
+// Plans each attempt's coreset.
+class CoresetPlanner {
+ public:
+  // Removes from `regions` those with an empty reservoir, and gives the others the cell factors.
+  CoresetPlanner(JobOperation& operation, RegionClients& regions, const SummaryInputs& inputs,
+                 const ReservoirOutcome& reservoirs)
+      : operation_(operation),
+        regions_(regions),
+        request_{.plan = JobPlan(inputs.job),
+                 .stratum_factors = list_stratum_factors(reservoirs.cell_factors),
+                 .can_reuse_rows = inputs.sources.can_reuse_rows} {
+    proto::RelayLogEntry entry;
+    *entry.mutable_cell_factors() = reservoirs.cell_factors;
+    for (std::size_t region = 0; region < regions.size(); ++region) {
+      if (reservoirs.region_row_counts[region] == 0) {
+        regions[region].reset();
+        continue;
+      }
+      regions[region]->append_entry(entry);
+      row_counts_.push_back(reservoirs.region_row_counts[region]);
+      const proto::RegionHeader* header =
+          reservoirs.inherited_headers.empty() ? nullptr : &reservoirs.inherited_headers[region];
+      request_.regions.push_back({reservoirs.slices[region].summaries,
+                                  header != nullptr ? header->plan() : proto::CoresetPlan(), header,
+                                  header != nullptr ? header->initial_centers() : inputs.shared_centers});
+    }
+    std::erase(regions, nullptr);
+    if (!reservoirs.inherited_headers.empty()) return;
+    run_anchors();
+    set_plans(request_.plan.is_reservoir_sent_whole(reservoirs.reservoir_row_count, regions.size())
+                  ? plan_complete_coreset(row_counts_)
+                  : plan_coreset(request_.plan, summaries_, planned_cost_));
   }
-  std::erase(regions, nullptr);
-  std::erase(row_counts, 0);
-  return row_counts;
-}
 
-proto::AccuracyCheck estimate_accuracy(const JobPlan& plan, std::span<const proto::AnchorSummary> summaries,
-                                       const CoresetRequest& request, const CoresetTransfer& transfer, double cost) {
-  DeliveredError delivered = transfer.get_delivered_error();
-  delivered.sample_cost = compute_sample_cost(summaries, request.plans.front());
+  [[nodiscard]] const CoresetRequest& get_request() const { return request_; }
+  [[nodiscard]] const proto::CoresetPlan& get_any_plan() const { return request_.regions.front().plan; }
+
+  // The estimate is at least proportional to the root of the planned cost.
+  void plan_next_attempt(double estimated_error, double centers_cost) {
+    const double ratio = request_.plan.error_budget.get_planned_error() / estimated_error;
+    if (summaries_.empty()) {
+      run_anchors();
+      planned_cost_ = std::min(planned_cost_, centers_cost);
+    } else {
+      planned_cost_ *= ratio * ratio;
+    }
+    ++request_.attempt;
+    set_plans(plan_coreset(request_.plan, summaries_, planned_cost_));
+  }
+
+ private:
+  void run_anchors() {
+    summaries_ = run_anchor_step(operation_, regions_);
+    // The anchors' cost stands for that of the final centers until those exist.
+    planned_cost_ = sum_anchor_costs(summaries_);
+  }
+
+  void set_plans(std::vector<proto::CoresetPlan> plans) {
+    for (auto [region, plan] : std::views::zip(request_.regions, plans)) {
+      *plan.mutable_layout() = choose_layout(request_.plan, plan, std::ranges::max(list_slice_shares(region.slices)));
+      plan.set_explained_share(merge_explained_shares(summaries_));
+      region.plan = std::move(plan);
+      region.inherited_header = nullptr;
+    }
+  }
+
+  JobOperation& operation_;
+  const RegionClients& regions_;
+  CoresetRequest request_;
+  std::vector<std::uint64_t> row_counts_;
+  std::vector<proto::AnchorSummary> summaries_;  // Empty while the plan is inherited.
+  double planned_cost_ = 0;
+};
+
+proto::AccuracyCheck estimate_accuracy(const CoresetTransfer& transfer, double cost) {
+  const CoresetRequest& request = transfer.get_request();
+  const DeliveredError delivered = transfer.get_delivered_error();
   proto::AccuracyCheck accuracy;
-  accuracy.set_explained_share(merge_explained_shares(summaries));
-  const ErrorEstimate estimate = plan.error_budget.estimate_error(accuracy.explained_share(), delivered, cost);
+  accuracy.set_explained_share(request.regions.front().plan.explained_share());
+  const ErrorEstimate estimate = request.plan.error_budget.estimate_error(accuracy.explained_share(), delivered, cost);
   accuracy.set_estimated_error(estimate.get_total());
   accuracy.set_sampling_error(estimate.sampling_error);
   accuracy.set_noise_error(estimate.noise_error);
   accuracy.set_tie_error(estimate.tie_error);
-  accuracy.set_rows_per_center(static_cast<double>(transfer.get_row_count()) / static_cast<double>(plan.k));
+  accuracy.set_rows_per_center(static_cast<double>(transfer.get_row_count()) / static_cast<double>(request.plan.k));
   accuracy.set_distortion(delivered.noise_cost > 0 ? delivered.noise_cost / cost : 0);
+  accuracy.set_attempt_count(request.attempt + 1);
+  accuracy.set_is_calibrated(!request.regions.front().plan.is_complete());
   return accuracy;
+}
+
+// Adds the blobs by which later jobs find the headers and parts of `transfer`.
+void keep_headers(const CoresetTransfer& transfer, const RegionClients& regions, proto::JobResult& result) {
+  for (std::size_t region = 0; region < regions.size(); ++region) {
+    result.add_blob_keys(get_index_key(transfer.get_request().attempt, regions[region]->get_region().name()));
+    result.add_blob_keys(transfer.get_keys(region).get_header_key());
+  }
 }
 
 }  // namespace
 
-proto::JobResult summarize_reservoirs(JobOperation& operation, RegionClients& regions, const proto::JobSetup& job,
-                                      const ReservoirOutcome& reservoirs, const InitialCenters& initial_centers,
-                                      const proto::EncodedAnchors& shared_centers) {
+proto::JobResult summarize_reservoirs(JobOperation& operation, RegionClients& regions, const SummaryInputs& inputs,
+                                      const ReservoirOutcome& reservoirs) {
+  const proto::JobSetup& job = inputs.job;
+  const InitialCenters& initial_centers = inputs.initial_centers;
+  const proto::EncodedAnchors& shared_centers = inputs.shared_centers;
   const JobPlan plan(job);
-  const std::vector<std::uint64_t> row_counts = remove_empty_regions(regions, reservoirs.region_row_counts);
-  const bool is_complete = plan.is_reservoir_sent_whole(reservoirs.reservoir_row_count, regions.size());
-  CoresetRequest request{.dimension = plan.dimension, .initial_centers = shared_centers};
-  const std::vector<proto::AnchorSummary> summaries = run_anchor_step(operation, regions, reservoirs.cell_factors);
-
-  // The anchors' cost stands for that of the final centers until those exist.
-  double planned_cost = sum_anchor_costs(summaries);
-  request.plans = is_complete ? plan_complete_coreset(plan, row_counts) : plan_coreset(plan, summaries, planned_cost);
-  std::optional<CoresetTransfer> transfer(std::in_place, operation, regions, request);
+  if (reservoirs.inherited_headers.empty()) inputs.decoded_parts.clear_parts();
+  CoresetPlanner planner(operation, regions, inputs, reservoirs);
+  const bool is_complete = planner.get_any_plan().is_complete();
+  std::optional<CoresetTransfer> transfer(std::in_place, operation, regions, inputs.decoded_parts,
+                                          planner.get_request());
   std::optional<CalibrateStep> calibration(std::in_place, operation, *transfer);
-  const OverfitBound overfit_bound =
-      bound_overfit(merge_explained_shares(summaries), reservoirs.reservoir_row_count, reservoirs.row_count, plan.k);
+  const OverfitBound overfit_bound = bound_overfit(planner.get_any_plan().explained_share(),
+                                                   reservoirs.reservoir_row_count, reservoirs.row_count, plan.k);
   RefineOutcome refined;
   operation.run_task([&] {
     refined = run_refine_step(operation, regions, job,
@@ -70,14 +143,9 @@ proto::JobResult summarize_reservoirs(JobOperation& operation, RegionClients& re
 
   proto::JobResult result;
   *result.mutable_solver() = refined.statistics;
-  // A later attempt reuses the rows of the first, which the report does not count.
-  const auto finish_transfer = [&] {
-    const proto::Reuse reuse = transfer->wait_for_parts();
-    if (!result.has_reuse()) *result.mutable_reuse() = reuse;
-  };
-  proto::AccuracyCheck accuracy = estimate_accuracy(plan, summaries, request, *transfer, clusters.estimated_cost);
+  proto::AccuracyCheck accuracy = estimate_accuracy(*transfer, clusters.estimated_cost);
   while (!(accuracy.estimated_error() <= plan.epsilon)) {
-    if (is_complete || ++request.attempt == kMaxAttemptCount) {
+    if (is_complete || accuracy.attempt_count() == kMaxAttemptCount) {
       throw Error(ErrorCode::kResourceExhausted,
                   "job_id={} cannot hold epsilon={}: estimated_error={:.4f} with reservoir_row_count={}; submit it "
                   "with another seed",
@@ -86,26 +154,34 @@ proto::JobResult summarize_reservoirs(JobOperation& operation, RegionClients& re
     }
     spdlog::info("job_id={} enlarges its coreset: estimated_error={:.4f}, anchors' cost over centers' cost={:.3f}",
                  operation.specification.job_id(), accuracy.estimated_error(),
-                 sum_anchor_costs(summaries) / clusters.estimated_cost);
-    // The estimate is at least proportional to the root of the planned cost.
-    const double ratio = plan.error_budget.get_planned_error() / accuracy.estimated_error();
-    request.plans = plan_coreset(plan, summaries, planned_cost *= ratio * ratio);
-    finish_transfer();
+                 transfer->get_delivered_error().anchor_cost / clusters.estimated_cost);
+    // A later attempt reuses the rows of the first, which the report does not count.
+    if (accuracy.attempt_count() == 1) *result.mutable_reuse() = transfer->count_reused_rows();
+    transfer->wait_for_parts();
     calibration.reset();
-    calibration.emplace(operation, transfer.emplace(operation, regions, request));
-    accuracy = estimate_accuracy(plan, summaries, request, *transfer, clusters.estimated_cost);
+    transfer.reset();
+    inputs.decoded_parts.clear_parts();
+    planner.plan_next_attempt(accuracy.estimated_error(), clusters.estimated_cost);
+    calibration.emplace(operation, transfer.emplace(operation, regions, inputs.decoded_parts, planner.get_request()));
+    accuracy = estimate_accuracy(*transfer, clusters.estimated_cost);
   }
-  accuracy.set_attempt_count(request.attempt + 1);
-  accuracy.set_is_calibrated(!is_complete);
   *result.mutable_accuracy() = accuracy;
 
-  LabeledCoreset coreset = calibration->finish_labeling(clusters.partition_centers);
-  finish_transfer();
+  calibration->start_labeling(clusters.partition_centers);
   const double total_weight = reservoirs.total_weight;
+  Float64Matrix centers;
+  operation.run_task([&] {
+    centers = finish_centers(operation, job, inputs.transform, inputs.sources.warm_start, clusters, *transfer,
+                             transfer->get_delivered_error().noise_cost / total_weight, result);
+  });
+  LabeledCoreset coreset = calibration->finish_labeling(clusters.partition_centers);
+  transfer->wait_for_parts();
+  if (accuracy.attempt_count() == 1) *result.mutable_reuse() = transfer->count_reused_rows();
+  keep_headers(*transfer, regions, result);
   run_store_step(operation, job, std::move(coreset.stored),
                  is_complete ? coreset.moments.normalize_weights(total_weight)
                              : coreset.moments.calibrate_clusters(clusters, total_weight),
-                 clusters, result);
+                 clusters, centers, result);
   return result;
 }
 

@@ -2,17 +2,28 @@
 
 #include "base/matrix.h"
 #include "coordinator/relay_client/region_client.h"
+#include "coordinator/results/decoded_parts.h"
 #include "coordinator/steps/reservoir_steps.h"
 #include "coordinator/steps/solve_step.h"
 
 namespace coreset {
 
-// Runs every step after the reservoirs exist: anchors, coreset, solve, refine, calibrate and store. Leaves the result's
-// description of the earlier steps unset, and removes from `regions` those with an empty reservoir.
+// What a job knows before it samples.
+struct SummaryInputs {
+  const proto::JobSetup& job;
+  const proto::RowTransform& transform;
+  const JobSources& sources;
+  const InitialCenters& initial_centers;
+  // The initial centers as the relays have them.
+  const proto::EncodedAnchors& shared_centers;
+  DecodedParts& decoded_parts;
+};
+
+// Runs every step after the reservoirs exist: anchors, coreset, solve, refine, calibrate, finish and store. Leaves the
+// result's description of the earlier steps unset, and removes from `regions` those with an empty reservoir.
 //
 // Throws kResourceExhausted if no coreset of these reservoirs has an estimated error within ε.
-proto::JobResult summarize_reservoirs(JobOperation& operation, RegionClients& regions, const proto::JobSetup& job,
-                                      const ReservoirOutcome& reservoirs, const InitialCenters& initial_centers,
-                                      const proto::EncodedAnchors& shared_centers);
+proto::JobResult summarize_reservoirs(JobOperation& operation, RegionClients& regions, const SummaryInputs& inputs,
+                                      const ReservoirOutcome& reservoirs);
 
 }  // namespace coreset

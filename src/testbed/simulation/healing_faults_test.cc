@@ -105,7 +105,7 @@ TEST_F(HealingFaultsTest, LinkThatIsCutEverySecondCausesNoFailoverAndLittleOverc
 TEST_F(HealingFaultsTest, RelayRestartsThreeTimesAfterItHasFetchedAllRows) {
   int restart_count = 0;
   const auto restart_relay = [&](const CallRecord& call, const std::string& reply) {
-    if (call.server->name != kRelay || call.operation != "part" || restart_count == 3) return;
+    if (call.server->name != kRelay || call.operation != "parts" || restart_count == 3) return;
     if (!parse_message<proto::RelayReply>(reply).has_payload()) return;
     ++restart_count;
     restart_node(*call.server);
@@ -132,7 +132,7 @@ TEST_F(HealingFaultsTest, EveryNodeRestartsInTurn) {
 TEST_F(HealingFaultsTest, PausedRelayCostsLessThanFiveSeconds) {
   has_standby_ = true;
   const Outcome outcome = expect_same_result([&](const CallRecord& call) {
-    if (call.server->name == kRelay && call.operation == "part") cluster_->get_process(*call.server).set_paused(true);
+    if (call.server->name == kRelay && call.operation == "parts") cluster_->get_process(*call.server).set_paused(true);
   });
 
   EXPECT_LT(outcome.duration, seconds(5));

@@ -52,16 +52,29 @@ std::uint64_t InvariantChecker::load_epoch() {
 }
 
 void InvariantChecker::check_payload(const CallRecord& call) {
-  if ((!call.request.has_part() && !call.request.has_header()) || call.epoch < load_epoch()) return;
+  if ((!call.request.has_parts() && !call.request.has_header()) || call.epoch < load_epoch()) return;
   // Each attempt has its own plan in the log.
   std::set<std::size_t>& log_sizes = download_log_sizes_[call.job_id];
   const auto position = log_sizes.insert(get_prefix_size(call.request.log())).first;
   const auto attempt = static_cast<int>(std::distance(log_sizes.begin(), position));
   const std::string& region = call.server->region;
-  const std::string key = call.request.has_header() ? get_header_key(attempt, region)
-                                                    : get_part_key(attempt, region, call.request.part().part_index());
-  check_condition(!store_.load_blob(call.job_id, key), "job_id={} fetched the stored key={} again from {}", call.job_id,
-                  key, call.server->name);
+  StoredBlobs blobs(store_, call.job_id);
+  const std::optional<RegionKeys> keys = RegionKeys::load_keys(blobs, attempt, region);
+  if (!keys) return;
+  check_condition(!call.request.has_header(), "job_id={} fetched its stored header again from {}", call.job_id,
+                  call.server->name);
+  const std::size_t slice_part_count = get_part_count(keys->get_index().layout());
+  for (const std::uint32_t number : call.request.parts().part_numbers()) {
+    const std::string key = keys->get_part_key(number / slice_part_count, number % slice_part_count);
+    bool is_stored = false;
+    try {
+      is_stored = store_.load_blob(call.job_id, key).has_value();
+    } catch (const Error& error) {
+      if (error.get_code() != ErrorCode::kDataLoss) throw;
+    }
+    check_condition(!is_stored, "job_id={} fetched the stored key={} again from {}", call.job_id, key,
+                    call.server->name);
+  }
 }
 
 std::uint64_t InvariantChecker::check_result(const proto::JobRecord& job, std::uint64_t row_count) {
@@ -83,6 +96,7 @@ std::uint64_t InvariantChecker::check_result(const proto::JobRecord& job, std::u
                   "job_id={} has weight_sum={}, expected {}", job_id, weight_sum, row_count);
   proto::JobResult result = job.result();
   result.clear_reuse();
+  result.mutable_plan()->clear_job_id();
   std::uint64_t checksum = compute_checksum(coreset.weights, compute_checksum(result.SerializeAsString()));
   checksum = compute_checksum(load_centers(blobs, job.result()).get_view().get_values(), checksum);
   return compute_checksum(coreset.points.get_view().get_values(), checksum);
@@ -93,6 +107,7 @@ std::uint64_t InvariantChecker::check_labels(const proto::JobRecord& job) {
   proto::JobResult result = job.result();
   result.clear_coreset_job_id();
   result.clear_reuse();
+  result.mutable_plan()->clear_job_id();
   std::uint64_t checksum = compute_checksum(result.SerializeAsString());
   for (const proto::SiteVersion& version : job.versions().versions()) {
     if (version.row_count() == 0) continue;

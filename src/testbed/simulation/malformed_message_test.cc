@@ -21,7 +21,7 @@ void mutate_message(std::string& bytes, RandomStream& random) {
 // cannot be detected; any other must end the job with an error, and no node may crash, hang or be left unusable.
 TEST(MalformedMessageTest, JobWithOneDamagedMessageEndsAndLeavesTheClusterUsable) {
   const std::vector<std::string> operations{"pin",    "measure", "seed", "count", "coded_rows",
-                                            "sample", "anchors", "part", "refine"};
+                                            "sample", "anchors", "parts", "refine"};
   run_cluster(make_workload(2), [&](Scheduler& scheduler, SimulatedCluster& cluster) {
     const std::string expected_digest = run_job(scheduler, cluster).result().digest();
     std::size_t rejected_count = 0;
@@ -111,7 +111,7 @@ TEST(MalformedMessageTest, RelayRefusesOperationsThatItsLogDoesNotSupport) {
     slices.mutable_slices();
     expect_refusal({setup, seeds, slices}, request, "no current entry of kind=rates");
     expect_refusal({setup}, request, "no entry of kind=slices");
-    request.mutable_part();
+    request.mutable_parts()->add_part_numbers(0);
     expect_refusal({setup}, request, "the log has no entry");
     request.mutable_sampling()->mutable_draw()->set_round(1);
     request.mutable_sampling()->mutable_draw()->add_max_draw_counts(1);

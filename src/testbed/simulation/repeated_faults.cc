@@ -25,7 +25,7 @@ class FaultScript {
 
   MessageFault choose_message_fault(const CallRecord& call) {
     const bool is_lost =
-        call.server->name == kRelay && call.operation == "part" && claim_fault(RepeatedFault::kLostPartRequest);
+        call.server->name == kRelay && call.operation == "parts" && claim_fault(RepeatedFault::kLostPartRequest);
     return is_lost ? MessageFault::kDropRequest : MessageFault::kNone;
   }
 
@@ -36,7 +36,7 @@ class FaultScript {
     }
     if (call.server->name != kRelay || !parse_message<proto::RelayReply>(reply).has_payload()) return;
     if (call.operation == "sample" && claim_fault(RepeatedFault::kRelayCrashInSample)) restart_node(*call.server);
-    if (call.operation != "part") return;
+    if (call.operation != "parts") return;
     if (claim_fault(RepeatedFault::kRelayCrashInDownload)) restart_node(*call.server);
     if (is_pending_ || !call.caller->is_alive()) return;
     const NodeConfig& coordinator = call.caller->get_node();

@@ -120,7 +120,7 @@ class Run {
   };
 
   MessageFault observe_call(const CallRecord& call) {
-    if (call.operation == "refine" && cluster_.get_network().count_open_calls("part") > 0) {
+    if (call.operation == "refine" && cluster_.get_network().count_open_calls("parts") > 0) {
       report_.events["path: refinement during a download"] = 1;
     }
     if (call.operation == "coded_rows") report_.events["path: modulo-coded reservoir"] = 1;

@@ -23,6 +23,7 @@ PartRows make_part(const RowQuantizer& quantizer, std::size_t row_count, double 
   for (std::size_t row = 0; row < row_count; ++row) {
     part.attributes.labels.push_back(row % kAnchorCount);
     part.attributes.weights.push_back(1 << (row % 2));
+    part.attributes.strata.push_back(row % 3);
   }
   part.sort_rows();
   return part;
@@ -40,8 +41,6 @@ Message make_message(double noise_cost) {
   *header.mutable_anchors() =
       encode_anchors(anchors, std::vector(kAnchorCount, 0.01F), decode_anchors(header.initial_centers(), kDimension));
   header.set_row_model(train_row_model(quantizer, training.rows, training.attributes.labels, anchors, 1'000'000));
-  header.mutable_anchor_factors()->resize(kAnchorCount, 1);
-  header.mutable_anchor_weights()->resize(kAnchorCount, 1);
 
   const PartCodec codec(header);
   const PartRows part = make_part(quantizer, kRowCount, noise_cost);
@@ -49,8 +48,8 @@ Message make_message(double noise_cost) {
   for (std::size_t row = 0; row < kRowCount; row += 3) cached_rows.append_row(part.rows, row);
   std::vector<std::uint64_t> cached_hashes(cached_rows.get_row_count());
   for (std::size_t row = 0; row < cached_hashes.size(); ++row) cached_hashes[row] = cached_rows.compute_hash(row);
-  const proto::PartReply reply = codec.encode_part(part, cached_hashes);
-  return {cached_rows, header.SerializeAsString(), codec.complete_part(reply, cached_rows).SerializeAsString(),
+  const proto::PartsReply reply = codec.encode_parts({&part, 1}, cached_hashes);
+  return {cached_rows, header.SerializeAsString(), codec.complete_parts(reply, cached_rows).front().SerializeAsString(),
           reply.SerializeAsString()};
 }
 
@@ -59,7 +58,7 @@ void check_part(const PartCodec& codec, const proto::EncodedPart& encoded) {
   Matrix values(part.rows.get_row_count(), codec.get_header().dimension());
   codec.dequantize_rows(part.rows, values.get_mutable_view());
   check_invariant(are_values_finite(values));
-  check_invariant(codec.rescale_weights(part.attributes, false).size() == values.get_row_count());
+  check_invariant(part.attributes.weights.size() == values.get_row_count());
 }
 
 }  // namespace
@@ -77,7 +76,8 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   try {
     const PartCodec codec(parse_message<proto::RegionHeader>(header));
     check_part(codec, parse_message<proto::EncodedPart>(part));
-    check_part(codec, codec.complete_part(parse_message<proto::PartReply>(reply), message.cached_rows));
+    for (const auto& completed : codec.complete_parts(parse_message<proto::PartsReply>(reply), message.cached_rows))
+      check_part(codec, completed);
   } catch (const Error& error) {
     check_invariant(error.get_code() == ErrorCode::kInvalidArgument && !input.edits.empty());
   }

@@ -1,0 +1,133 @@
+#include "algorithm/coreset/sample_assembly.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "algorithm/coreset/coreset_selection.h"
+#include "base/error.h"
+#include "base/parallel.h"
+
+namespace coreset {
+namespace {
+
+// Rescales the first of `weights`, which are those of `parts`. Appends those of the anchors, and returns their values.
+std::vector<float> match_anchor_weights(std::span<const SampledPart> parts, std::vector<double>& weights) {
+  // Per anchor: the weight of its ordinary rows in `parts`, and then their factor.
+  using RegionValues = std::pair<const SampledPart*, std::vector<double>>;
+  std::vector<RegionValues> regions;
+  const auto visit_ordinary_rows = [&](const auto& visit_row) {
+    for (std::size_t first_row = 0; const SampledPart& part : parts) {
+      auto region =
+          std::ranges::find(regions, part.codec, [](const RegionValues& values) { return values.first->codec; });
+      if (region == regions.end())
+        region = regions.emplace(region, &part, std::vector<double>(part.codec->get_anchors().row_count));
+      for (std::size_t row = 0; !part.is_priority && row < part.row_indexes.size(); ++row)
+        visit_row(region->second[part.part->attributes.labels[part.row_indexes[row]]], weights[first_row + row]);
+      first_row += part.row_indexes.size();
+    }
+  };
+  visit_ordinary_rows([](double& sum, double weight) { sum += weight; });
+  std::vector<float> anchor_values;
+  for (auto& [part, values] : regions) {
+    for (std::size_t anchor = 0; anchor < values.size(); ++anchor) {
+      const double weight = part->region_weights->get_anchor_weights().totals(static_cast<int>(anchor));
+      const double missing_weight = weight - kMaxAnchorFactor * values[anchor];
+      values[anchor] = weight > 0 && values[anchor] > 0 ? std::min(weight / values[anchor], kMaxAnchorFactor) : 1;
+      if (missing_weight <= 0) continue;
+      weights.push_back(missing_weight);
+      anchor_values.append_range(part->codec->get_anchors().get_row(anchor));
+    }
+  }
+  visit_ordinary_rows([](double factor, double& weight) { weight *= factor; });
+  return anchor_values;
+}
+
+}  // namespace
+
+std::uint32_t get_stratum(const Reservoir& reservoir, std::size_t row, bool is_priority) {
+  if (is_priority) return 2 * reservoir.cells[row] + (reservoir.relative_variances[row] > 0 ? 1 : 0);
+  return is_certain_row(reservoir.relative_variances[row], reservoir.sample_counts[row]) ? 0 : 1;
+}
+
+std::vector<double> list_stratum_factors(const proto::CellFactors& cell_factors) {
+  std::vector<double> factors;
+  for (int cell = 0; cell < cell_factors.uncertain_factors_size(); ++cell) {
+    factors.push_back(cell_factors.certain_factors().empty() ? 1 : cell_factors.certain_factors(cell));
+    factors.push_back(cell_factors.uncertain_factors(cell));
+  }
+  return factors;
+}
+
+RegionWeights::RegionWeights(proto::AnchorWeights anchor_weights, std::size_t anchor_count,
+                             std::vector<double> stratum_factors)
+    : anchor_weights_(std::move(anchor_weights)), stratum_factors_(std::move(stratum_factors)) {
+  for (const int count : {anchor_weights_.factors_size(), anchor_weights_.totals_size()}) {
+    check_argument(std::cmp_equal(count, anchor_count),
+                   "cannot read a region's rows: a table has anchor_count={}, expected {}", count, anchor_count);
+  }
+}
+
+std::vector<double> RegionWeights::rescale_weights(const RowAttributes& attributes, bool is_priority) const {
+  std::vector<double> weights = attributes.weights;
+  if (is_priority && stratum_factors_.empty()) return weights;
+  for (auto [weight, label, stratum] : std::views::zip(weights, attributes.labels, attributes.strata)) {
+    check_argument(!is_priority || stratum < stratum_factors_.size(),
+                   "cannot rescale a row's weight: stratum={}, expected below {}", stratum, stratum_factors_.size());
+    weight *= is_priority ? stratum_factors_[stratum] : anchor_weights_.factors(static_cast<int>(label));
+  }
+  return weights;
+}
+
+bool is_part_sampled(const PartRange& part_range, double age, const SampleRange& range) {
+  return (range.end_age >= 1 || age < range.end_age) &&
+         (part_range.is_priority || part_range.overlaps({false, range.first_fraction, range.end_fraction}));
+}
+
+void SampledPart::select_rows(std::span<const double> part_weights, const SampleRange& range) {
+  const PartRange selected = is_priority ? PartRange{} : PartRange{false, range.first_fraction, range.end_fraction};
+  for (std::size_t row = 0; row < part_weights.size(); ++row) {
+    if (!selected.contains(part->rows.get_precision(row).dither_seed)) continue;
+    row_indexes.push_back(row);
+    weights.push_back(part_weights[row] / (selected.end_fraction - selected.first_fraction));
+  }
+}
+
+CoresetSample assemble_sample(std::span<const SampledPart> parts, std::size_t dimension, bool should_match_anchors,
+                              const UnroundedRowVisitor& visit_row) {
+  CoresetSample sample;
+  std::vector<double>& weights = sample.rows.weights;
+  std::vector<std::size_t> first_rows;
+  for (const SampledPart& part : parts) {
+    first_rows.push_back(weights.size());
+    weights.append_range(part.weights);
+  }
+  const std::size_t first_anchor_row = weights.size();
+  const std::vector<float> anchor_values =
+      should_match_anchors ? match_anchor_weights(parts, weights) : std::vector<float>();
+  sample.roles.resize(weights.size(), RowRole::kCertain);
+  sample.rows.points = Matrix(weights.size(), dimension);
+  const MutableMatrixView points = sample.rows.points.get_mutable_view();
+  std::ranges::copy(anchor_values, points.data + first_anchor_row * dimension);
+  run_parallel(parts.size(), [&](std::size_t index) {
+    const SampledPart& sampled = parts[index];
+    const PartRows& part = *sampled.part;
+    const bool is_whole = sampled.row_indexes.size() == part.hashes.size();
+    std::vector<QuantizedRows::RowReference> references;
+    for (std::size_t position = first_rows[index]; const std::size_t row : sampled.row_indexes) {
+      sample.roles[position++] = get_row_role(sampled.is_priority || part.attributes.strata[row] == 0,
+                                              part.rows.get_precision(row).dither_seed);
+      if (!is_whole) references.push_back({&part.rows, row});
+    }
+    QuantizedRows subset;
+    subset.append_scattered_rows(references);
+    const UnroundedRowVisitor visit_part_row = [&](std::size_t row, std::span<double> values) {
+      visit_row(first_rows[index] + row, values);
+    };
+    sampled.codec->dequantize_rows(is_whole ? part.rows : subset,
+                                   points.slice_rows(first_rows[index], sampled.weights.size()),
+                                   visit_row ? visit_part_row : nullptr);
+  });
+  return sample;
+}
+
+}  // namespace coreset

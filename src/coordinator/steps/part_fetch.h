@@ -1,0 +1,24 @@
+#pragma once
+
+#include <cstddef>
+#include <functional>
+#include <vector>
+
+#include "coordinator/relay_client/region_client.h"
+#include "coordinator/results/row_cache.h"
+
+namespace coreset {
+
+struct PartFetch {
+  RegionClient& client;
+  std::size_t log_size = 0;
+  CallPriority priority = CallPriority::kBulk;
+  std::vector<std::uint32_t> part_numbers;  // See proto::PartsRequest.
+  // Waits for the region's header.
+  std::function<const PartCodec&()> get_codec;
+};
+
+// Returns the parts, each complete. The rows of `cached` do not cross the link, unless it is damaged.
+std::vector<proto::EncodedPart> fetch_parts(const PartFetch& fetch, const RowCache::CachedParts& cached);
+
+}  // namespace coreset
