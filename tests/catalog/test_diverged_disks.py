@@ -19,7 +19,7 @@ def test_diverged_disk_keeps_its_rows_and_blocks_jobs_until_it_is_accepted(deplo
     deployment.back_up_disks("relay", "main")
     deployment.ingest_rows("a", make_rows(30), partition=partition)
     deployment.restore_disks("relay", "main")
-    deployment.expect_blocked_job("site-accept")
+    deployment.expect_blocked_job("a", "has diverged from the catalog.*site-accept")
     with pytest.raises(coreset.DataLossError, match="site-accept"):
         deployment.ingest_rows("a", make_rows(5), partition="later")
     with pytest.raises(CommandError, match="site-accept"):
@@ -43,7 +43,7 @@ def test_lost_ingest_is_not_deleted_by_an_earlier_purge_of_its_name(deployment):
     deployment.ingest_rows("a", make_rows(30), partition="day", if_version=version)
     deployment.restore_disks("relay", "main")
     deployment.restart_nodes("a")
-    deployment.expect_blocked_job("site-accept")
+    deployment.expect_blocked_job("a", "has diverged from the catalog.*site-accept")
     with pytest.raises(CommandError, match=f"--if-version {version}"):
         deployment.run_site_command("site-accept", "a", adopt="all")
     deployment.run_site_command("site-accept", "a", adopt="all", if_version=version)
@@ -58,7 +58,7 @@ def test_refused_adoption_of_other_columns_keeps_the_rows(deployment):
     with pytest.raises(CommandError, match="feature columns differ"):
         deployment.run_site_command("site-accept", "a", adopt="all")
     deployment.restart_nodes("a")
-    deployment.expect_blocked_job("site-accept")
+    deployment.expect_blocked_job("a", "has diverged from the catalog.*site-accept")
     assert has_stored_rows(deployment.get_disk("a"), 30)
 
 

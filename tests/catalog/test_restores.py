@@ -85,7 +85,7 @@ def test_job_waits_for_an_ingest_that_snapshots_of_the_job_store_and_its_site_la
         assert deployment.count_clustered_rows() == 330
     deployment.restore_disks("main", "a")
     assert sum(version["row_count"] for version in deployment.create_client().list_versions()) == 330
-    deployment.expect_blocked_job("a")
+    deployment.expect_blocked_job("a", "has no holder in its region with all of the selected partitions")
     deployment.ingest_rows("a", make_rows(30))
     assert deployment.count_clustered_rows() == 330
 
@@ -180,7 +180,7 @@ def test_job_omits_no_replica_at_the_stopped_node_of_an_excluded_or_retired_site
     if is_retired:
         deployment.create_client().retire_site("c")
     options = {"excluded_sites": [] if is_retired else ["c"]}
-    deployment.expect_blocked_job("c", **options)
+    deployment.expect_blocked_job("a", "cannot reach site c at ", **options)
     deployment.restart_nodes("c")
     assert deployment.run_job(**options)["result"]["point_count"] == 330
 

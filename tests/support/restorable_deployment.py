@@ -1,5 +1,6 @@
 """A Deployment whose job store and directories a test can back up and restore."""
 
+import re
 import shutil
 import sqlite3
 import subprocess
@@ -87,18 +88,19 @@ class RestorableDeployment(Deployment):
         client = self.create_client()
         return client.wait_for_job(client.submit_job(2, **({"site_timeout_seconds": 60} | options))["job_id"])
 
-    def expect_blocked_job(self, message, **options):
-        expect_blocked_job(self.create_client(), message, **options)
+    def expect_blocked_job(self, node, reason_pattern, **options):
+        """Checks that `node` alone blocks a new job, for that reason, and that the job is refused with it."""
+        client = self.create_client()
+        job_id = client.submit_job(2, **options)["job_id"]
 
+        def list_blocking_nodes():
+            job = client.get_job(job_id)
+            assert job["state"] == "pinning", job
+            return [
+                (entry["node"], bool(re.search(reason_pattern, entry["reason"]))) for entry in job["blocking_nodes"]
+            ]
 
-def expect_blocked_job(client, message, **options):
-    """Waits until a new job is blocked by a node whose name and reason contain `message`, and cancels it."""
-    job_id = client.submit_job(2, **options)["job_id"]
-
-    def is_blocked():
-        job = client.get_job(job_id)
-        assert job["state"] == "pinning", job
-        return any(message in f"{node['node']} {node['reason']}" for node in job["blocking_nodes"])
-
-    wait_until(is_blocked)
-    client.cancel_job(job_id)
+        wait_until(lambda: list_blocking_nodes() == [(node, True)])
+        client.cancel_job(job_id)
+        with pytest.raises(coreset.CoresetError, match=rf"\b{node}\b.*{reason_pattern}"):
+            self.run_job(site_timeout_seconds=2, **options)

@@ -53,7 +53,7 @@ PutEffect classify_put(const CommandInput& input, const proto::PartitionPut& put
   const bool keeps_stored_rows =
       input.command.is_append() || (is_reordered ? input.command.schema().id_type() != 0 : input.has_used_key());
   if (keeps_stored_rows && !put.is_stored_order_lost()) return PutEffect::kRepetition;
-  return can_copy && !input.has_new_key() ? PutEffect::kCopy : PutEffect::kRestatement;
+  return can_copy ? PutEffect::kCopy : PutEffect::kRestatement;
 }
 
 MatchedPut match_partition(const CommandInput& input, const proto::PartitionPut& put, const PartitionState& current) {
