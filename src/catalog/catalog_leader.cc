@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <exception>
+#include <optional>
 
 #include "base/message.h"
 #include "catalog/commands/command_planner.h"
@@ -57,10 +58,28 @@ class CatalogLeader::Decision {
   [[nodiscard]] const CatalogState& get_state() const { return planned_->state; }
   [[nodiscard]] bool has_appended() const { return has_appended_; }
 
-  // Of an entry that includes the planned state.
+  // Of an entry that includes the planned state, as far as the decision has read it.
   [[nodiscard]] proto::LogPosition get_position() const {
+    if (earlier_position_) return *earlier_position_;
     return std::ranges::max(planned_->position, leader_.log_.get_committed_position(), {}, &proto::LogPosition::index);
   }
+
+  // Declares that the decision has read only this site and the jobs, so that it need not wait for other sites' entries.
+  void limit_to_site(const RequestContext& context) {
+    const auto queue = leader_.queue_.lock();
+    const proto::LogPosition committed = leader_.log_.get_committed_position();
+    const auto is_at_site = [&](const proto::SiteChange& change) {
+      return change.site() == context.site && change.dataset() == context.dataset;
+    };
+    for (const auto& [index, entry] : *queue) {
+      if (index <= committed.index()) continue;
+      if (!entry.job_changes().empty() || std::ranges::any_of(entry.site_changes(), is_at_site)) return;
+    }
+    earlier_position_ = committed;
+  }
+
+  // The caller claims nothing about the catalog.
+  void skip_commit_wait() { earlier_position_.emplace(); }
 
   // Does nothing with an empty entry.
   void append_entry(const proto::CatalogEntry& planned_entry) {
@@ -78,6 +97,7 @@ class CatalogLeader::Decision {
   CatalogLeader& leader_;
   Locked<PlannedState> planned_;
   bool has_appended_ = false;
+  std::optional<proto::LogPosition> earlier_position_;
 };
 
 CatalogLeader::CatalogLeader(CatalogLog& log) : log_(log) {
@@ -129,6 +149,8 @@ void CatalogLeader::commit_entry(const Planner& plan) {
 }
 
 proto::CatalogReply CatalogLeader::handle_request(const RequestContext& context, const proto::CatalogRequest& request) {
+  // A replaced leader's state is a committed prefix. Death is final, and an earlier base only refuses more.
+  const bool allows_old_state = !request.has_command() && (!request.has_listing() || request.listing().is_locked());
   proto::CatalogReply reply;
   const auto decide = [&](Decision& decision) {
     const CatalogState& state = decision.get_state();
@@ -147,13 +169,14 @@ proto::CatalogReply CatalogLeader::handle_request(const RequestContext& context,
     }
     if (request.has_listing() && reply.outcome().required_name().empty()) {
       decision.append_entry(plan_synchronization(state, context, listing));
+      if (request.is_confirmation() && !request.has_command()) return decision.skip_commit_wait();
       describe_synchronization(state, context, listing, reply);
     }
+    if (allows_old_state && !decision.has_appended()) decision.limit_to_site(context);
     describe_site(get_request_site(state, context), context, reply);
     *reply.mutable_position() = decision.get_position();
   };
-  // A replaced leader's state is a committed prefix. Death is final, and an earlier base only refuses more.
-  run_decision(decide, !request.has_command() && (!request.has_listing() || request.listing().is_locked()));
+  run_decision(decide, allows_old_state);
   return reply;
 }
 

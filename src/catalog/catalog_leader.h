@@ -17,7 +17,7 @@ namespace coreset {
 // The catalog of one leader: the replay of its log, and the only writer of that log. Thread-safe.
 //
 // Entries are planned against all appended ones, so that concurrent commands commit in one batch. No result and no
-// refusal is returned before the state that it was derived from is committed. Errors of CatalogLog propagate.
+// refusal is returned before the entries that it was derived from are committed. Errors of CatalogLog propagate.
 class CatalogLeader {
  public:
   using Planner = std::function<proto::CatalogEntry(const CatalogState&)>;

@@ -33,6 +33,22 @@ struct Arguments {
   std::optional<std::uint64_t> base_index;
 };
 
+// Commits only when a caller waits, and counts those waits.
+class LazyLog : public MemoryLog {
+ public:
+  void wait_for_commit(std::uint64_t index) override {
+    if (index <= committed_.index()) return;
+    ++round_count;
+    committed_ = MemoryLog::get_committed_position();
+  }
+  [[nodiscard]] proto::LogPosition get_committed_position() const override { return committed_; }
+
+  int round_count = 0;
+
+ private:
+  proto::LogPosition committed_;
+};
+
 class CatalogLeaderTest : public testing::Test {
  protected:
   struct Disk {
@@ -159,7 +175,7 @@ class CatalogLeaderTest : public testing::Test {
     return list_jobs_with_purged_rows(*state, *state->find_site("d", "s"));
   }
 
-  MemoryLog log_;
+  LazyLog log_;
   CatalogLeader leader_{log_};
   std::map<std::pair<std::string, std::string>, Disk> disks_;
   std::uint64_t last_identifier_ = 0;
@@ -171,6 +187,42 @@ TEST_F(CatalogLeaderTest, CopiesAndRepetitionsKeepTheVersion) {
   EXPECT_EQ(run_command({.puts = {{"a", {"x", "y"}}}, .holder = "r"}).version(), 1);
   EXPECT_THAT(list_partitions(), ElementsAre("a:2:2"));
   EXPECT_EQ(count_objects(), 1);
+}
+
+TEST_F(CatalogLeaderTest, ConfirmationAndOtherSitesSynchronizationWaitForNoCommit) {
+  const Arguments other{.puts = {{"a", {"z"}}}, .holder = "t", .site = "t"};
+  run_command(other);
+  run_command({.puts = {{"a", {"x"}}}});
+  run_command({.puts = {{"a", {"y"}}}});
+  log_.round_count = 0;
+  const std::uint64_t committed_index = log_.get_committed_position().index();
+  proto::CatalogRequest confirmation;
+  confirmation.set_is_confirmation(true);
+  send_request({}, confirmation);
+  EXPECT_EQ(synchronize_holder(other).position().index(), committed_index);
+  EXPECT_EQ(log_.round_count, 0);
+
+  disks_[{"s", "s"}].watermark = log_.get_committed_position();
+  EXPECT_EQ(synchronize_holder().position().index(), committed_index + 1);
+  EXPECT_EQ(log_.round_count, 1);
+  EXPECT_FALSE(leader_.read_state()->find_site("d", "s")->holders.at("s").needs_synchronization());
+}
+
+TEST_F(CatalogLeaderTest, PurgeIsConfirmedOnlyWithACommit) {
+  run_command({.puts = {{"a", {"x"}}, {"b", {"y"}}}});
+  for (const bool is_purge : {false, true}) {
+    leader_.handle_request({"d", "s", "s"}, [&] {
+      proto::CatalogRequest request;
+      request.mutable_command()->set_command_id(std::string(16, is_purge ? 'p' : 'd'));
+      request.mutable_command()->set_base_index(log_.get_committed_position().index());
+      request.mutable_command()->add_drops(is_purge ? "b" : "a");
+      request.mutable_command()->set_is_purge(is_purge);
+      return request;
+    }());
+    const proto::CatalogReply reply = send_request({}, {});
+    EXPECT_TRUE(reply.needs_repetition());
+    EXPECT_EQ(reply.can_confirm_without_waiting(), !is_purge);
+  }
 }
 
 TEST_F(CatalogLeaderTest, ReplacementReportsTheRemovedRows) {

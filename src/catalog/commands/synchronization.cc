@@ -145,8 +145,11 @@ void describe_synchronization(const CatalogState& state, const RequestContext& c
   classify_files(state, context, listing, complete_objects, reply);
   if (!listing.is_locked()) return;
   const SiteState& site = get_request_site(state, context);
-  reply.set_needs_repetition(reply.needs_repetition() || site.holders.at(context.holder).needs_synchronization() ||
-                             !list_absent_copies(site, context.holder, complete_objects).empty());
+  const HolderRecord& holder = site.holders.at(context.holder);
+  const bool needs_commit = reply.needs_repetition() || holder.needs_import || holder.has_pending_purge() ||
+                            !list_absent_copies(site, context.holder, complete_objects).empty();
+  reply.set_needs_repetition(needs_commit || holder.needs_synchronization());
+  reply.set_can_confirm_without_waiting(reply.needs_repetition() && !needs_commit);
 }
 
 }  // namespace coreset

@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "base/message.h"
 #include "base/parallel.h"
 #include "storage/partitions/test_fixture.h"
 
@@ -139,7 +140,11 @@ class Workload : public SiteFixture {
     acknowledged_version_ = report.version.version();
     EXPECT_EQ(get_state_number(report.version), expected_version);
     // A drop needs no disk.
-    if (expected_version < 8) acknowledged_index_ = catalog->log.get_committed_position().index();
+    if (expected_version >= 8) return;
+    catalog->log.replay_entries([&](std::uint64_t index, std::string_view payload) {
+      const auto entry = parse_message<proto::CatalogEntry>(payload);
+      if (std::ranges::any_of(entry.site_changes(), &proto::SiteChange::has_command)) acknowledged_index_ = index;
+    });
   }
   void pin_job(const std::string& job_id) { pins_.emplace(job_id, pin_newest(job_id)); }
   void release_pin(const std::string& job_id) {

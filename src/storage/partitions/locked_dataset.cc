@@ -169,7 +169,7 @@ void LockedDataset::update_view(bool includes_watermark) {
 
 void LockedDataset::store_watermark() { update_view(true); }
 
-void LockedDataset::apply_reply(proto::CatalogReply reply) {
+void LockedDataset::apply_reply(proto::CatalogReply reply, bool waits_for_confirmation) {
   if (!first_index_) first_index_ = reply.position().index();
   for (reply_ = std::move(reply);; reply_ = catalog_.send_request(list_disk())) {
     delete_dead_files();
@@ -180,10 +180,14 @@ void LockedDataset::apply_reply(proto::CatalogReply reply) {
       spdlog::warn("keeping an earlier view: {}", error.what());
     }
     if (!reply_.needs_repetition()) return;
+    if (reply_.can_confirm_without_waiting() && !waits_for_confirmation) break;
   }
+  proto::CatalogRequest confirmation = list_disk();
+  confirmation.set_is_confirmation(true);
+  catalog_.send_request(confirmation);
 }
 
-void LockedDataset::synchronize() { apply_reply(catalog_.send_request(list_disk())); }
+void LockedDataset::synchronize() { apply_reply(catalog_.send_request(list_disk()), true); }
 
 CommitReport LockedDataset::commit_command(const proto::Command& command) {
   proto::CatalogRequest request = list_disk();
@@ -200,7 +204,7 @@ CommitReport LockedDataset::commit_command(const proto::Command& command) {
     throw;
   }
   CommitReport report = make_commit_report(reply);
-  if (report.outcome.required_name().empty()) apply_reply(std::move(reply));
+  if (report.outcome.required_name().empty()) apply_reply(std::move(reply), false);
   return report;
 }
 

@@ -81,7 +81,7 @@ class LockedDataset {
 
  private:
   [[nodiscard]] proto::CatalogRequest list_disk();
-  void apply_reply(proto::CatalogReply reply);
+  void apply_reply(proto::CatalogReply reply, bool waits_for_confirmation);
   void delete_dead_files();
   void update_view(bool includes_watermark);
 
