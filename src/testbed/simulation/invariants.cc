@@ -97,6 +97,8 @@ std::uint64_t InvariantChecker::check_result(const proto::JobRecord& job, std::u
   proto::JobResult result = job.result();
   result.clear_reuse();
   result.mutable_plan()->clear_job_id();
+  // The sites read only the slices that a relay lacks.
+  if (result.plan().is_inherited()) result.mutable_seeding()->clear_read_size_bytes();
   std::uint64_t checksum = compute_checksum(coreset.weights, compute_checksum(result.SerializeAsString()));
   checksum = compute_checksum(load_centers(blobs, job.result()).get_view().get_values(), checksum);
   return compute_checksum(coreset.points.get_view().get_values(), checksum);

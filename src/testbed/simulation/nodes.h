@@ -20,6 +20,7 @@
 namespace coreset {
 
 inline constexpr const char* kSiteDirectory = "/site";
+inline constexpr const char* kSliceDirectory = "/relay/slices";
 
 // A process with a disk, each write to which takes time and is a fault point.
 class DiskProcess : public ServerProcess {
@@ -71,7 +72,7 @@ class RelayProcess final : public DiskProcess {
       : DiskProcess(scheduler, node, std::move(fault_hook), disk),
         transport_(network, *this),
         log_file_(get_disk(), "/relay"),
-        slice_store_(get_disk(), "/relay/slices"),
+        slice_store_(get_disk(), kSliceDirectory),
         session_marks_(get_disk(), "/relay"),
         service_(transport_, *this, &log_file_, &slice_store_, &session_marks_) {
     enable_disk_faults();

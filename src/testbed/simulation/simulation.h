@@ -30,4 +30,8 @@ inline constexpr std::uint32_t kNightWorkloadCount = 8;
 // row cache. Each result must equal that of a run without faults, replicas or cached rows.
 [[nodiscard]] SimulationReport run_night_simulation(std::uint64_t seed, bool prints_trace = false);
 
+// Likewise runs a chain of nights that inherit a plan, with damaged relay stores, a rerun, the deletion of old jobs,
+// and the purge of a partition that has left the window while a job inherits from it. No purged row may remain.
+[[nodiscard]] SimulationReport run_chain_simulation(std::uint64_t seed, bool prints_trace = false);
+
 }  // namespace coreset

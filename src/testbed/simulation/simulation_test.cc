@@ -97,6 +97,23 @@ TEST(SimulationTest, NightsGiveTheSameResultsWhateverTheFaultsReplicasAndCachedR
   }
 }
 
+TEST(SimulationTest, InheritingNightsGiveTheSameResultsWhateverTheRelaysHoldAndLeaveNoPurgedRow) {
+  EventCounts events;
+  for (std::uint64_t seed = 0; seed < 2 * kNightWorkloadCount; ++seed) {
+    const SimulationReport report = run_chain_simulation(seed);
+    EXPECT_THAT(report.violations, testing::IsEmpty())
+        << "replay with: build/tests/simulate " << seed << " --chains --trace";
+    for (const auto& [name, count] : report.events) events[name] += count;
+  }
+
+  for (const char* name :
+       {"fault: coordinator crash", "fault: emptied relay store", "fault: full relay disk", "fault: overwritten slice",
+        "fault: relay crash", "fault: swapped slice", "fault: truncated slice", "path: erased exact rows",
+        "path: inherited plan", "path: purge during an inheriting job", "path: rerun of an inheriting job"}) {
+    EXPECT_GT(events[name], 0) << name;
+  }
+}
+
 TEST(SimulationTest, SeedReplaysItsTrace) {
   std::vector<std::uint64_t> digests(12);
   for (std::uint64_t seed = 0; seed < digests.size(); ++seed) digests[seed] = run_simulation(seed).trace_digest;
