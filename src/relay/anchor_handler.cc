@@ -25,10 +25,10 @@ struct AnchorState {
 };
 
 AnchoredReservoir::AnchoredReservoir(RegionSample& region_sample, const proto::CellFactors& cell_factors,
-                                     const proto::EncodedAnchors& centers)
+                                     Matrix centers)
     : sample(region_sample),
       reservoir(sample.reservoir),
-      initial_centers(decode_anchors(centers, sample.anchors.get_dimension())),
+      initial_centers(std::move(centers)),
       anchors(copy_anchors(sample)),
       selector(
           reservoir,
@@ -45,13 +45,16 @@ proto::CoresetOutcome forecast_coreset(const RegionSample& sample, const proto::
 
 AnchoredReservoir& get_anchored_reservoir(StepContext& context) {
   const auto& cell_factors = context.get_entry(proto::RelayLogEntry::kCellFactors).cell_factors();
-  const proto::RelayLogEntry* entry = context.find_entry(proto::RelayLogEntry::kInitialCenters);
-  const auto& centers = entry != nullptr ? entry->initial_centers() : proto::EncodedAnchors::default_instance();
   const auto state = context.states.anchors.lock();
   if (state->anchored) return *state->anchored;
   RegionSample& sample = collect_sample(context);
   check_argument(!sample.reservoir.weights.empty(), "cannot use anchors: the reservoir has row_count=0");
-  return state->anchored.emplace(sample, cell_factors, centers);
+  Matrix centers;
+  for (const proto::RelayLogEntry* entry : context.log) {
+    if (entry->has_initial_centers())
+      centers = decode_anchors(entry->initial_centers(), sample.anchors.get_dimension(), centers);
+  }
+  return state->anchored.emplace(sample, cell_factors, std::move(centers));
 }
 
 std::string handle_anchors(StepContext& context) {

@@ -9,8 +9,7 @@ namespace coreset {
 // A region's reservoir with the job's cell factors.
 struct AnchoredReservoir {
   // Rescales the weights of `region_sample`, which must outlive the object.
-  AnchoredReservoir(RegionSample& region_sample, const proto::CellFactors& cell_factors,
-                    const proto::EncodedAnchors& centers);
+  AnchoredReservoir(RegionSample& region_sample, const proto::CellFactors& cell_factors, Matrix centers);
 
   const RegionSample& sample;
   const Reservoir& reservoir;

@@ -14,7 +14,7 @@ from harness.product import run_command
 K = 8
 DIMENSION = 48
 DAY_COUNT = 8
-DAY_ROW_COUNT = 5000  # Per site.
+DAY_ROW_COUNT = 6000  # Per site. The first site has a quarter of it.
 EPSILON = 0.05
 
 
@@ -29,15 +29,17 @@ class Nights:
         self.partitions = {}
         self.last_day = -1
 
-    def add_day(self, sites=None, change_rows=lambda rows: rows, row_count=DAY_ROW_COUNT):
+    def add_day(self, sites=None, change_rows=lambda rows: rows):
         self.last_day += 1
         for index, site in enumerate(self.cluster.site_names):
-            if sites is not None and site not in sites:
-                continue
             random = np.random.default_rng([self.last_day, index])
+            row_count = DAY_ROW_COUNT // 4 if index == 0 else DAY_ROW_COUNT
+            row_count = row_count if sites is None or site in sites else 0
             rows = self.means[random.integers(K, size=row_count)] + random.normal(size=(row_count, DIMENSION))
             rows = self.partitions[site, self.last_day] = change_rows(rows).astype(np.float32)
-            coreset.ingest_rows(rows, site=site, partition=str(self.last_day), config_path=self.cluster.config_path)
+            coreset.ingest_rows(
+                rows, site=site, partition=str(self.last_day), allow_empty=True, config_path=self.cluster.config_path
+            )
 
     def add_window(self, **options):
         for _ in range(DAY_COUNT):
@@ -46,6 +48,7 @@ class Nights:
     def run_job(self, previous=None, **options):
         """Returns the report of a job on the window, after checking its weight and the coreset's cost."""
         first_day = self.last_day + 1 - DAY_COUNT
+        options["site_timeout_seconds"] = 30
         job = self.client.submit_job(
             K, first_partition=str(first_day), warm_start_job_id=previous and previous["job_id"], **options
         )
@@ -154,7 +157,7 @@ def test_region_without_rows_keeps_the_plan_until_it_gets_some(nights):
 
     nights.add_day()
 
-    assert nights.run_job(second)["plan"]["renewal_reason"] == "other regions have rows"
+    assert nights.run_job(second, allow_empty_sites=True)["plan"]["renewal_reason"] == "other regions have rows"
 
 
 @pytest.mark.parametrize(
@@ -162,7 +165,7 @@ def test_region_without_rows_keeps_the_plan_until_it_gets_some(nights):
     [
         ("of the weight is new", 3, lambda rows: rows),
         ("the index sample would have", 1, lambda rows: rows + 100),
-        ("the reservoir", 1, lambda rows: rows * 1.9),
+        ("coreset_row_count", 1, lambda rows: rows * 2.2),
     ],
     ids=["before measuring", "before sampling", "after sampling"],
 )

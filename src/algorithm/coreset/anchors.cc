@@ -201,9 +201,7 @@ proto::EncodedAnchors compute_anchors(const Pilot& pilot, MatrixView initial_cen
   for (const std::size_t anchor : added) {
     std::ranges::copy(cold.points.get_row(anchor), anchors.get_row(tolerances.size()).begin());
     const AnchorRows& rows = sums[anchor];
-    // A single row or equal rows have no cost of their own.
-    const double mean_cost = rows.cost > 0 ? rows.cost / rows.weight
-                                           : cost / std::max(weight, rows.weight * static_cast<double>(sums.size()));
+    const double mean_cost = rows.cost > 0 ? rows.cost / rows.weight : 0;
     tolerances.push_back(
         static_cast<float>(mean_cost / std::max(kMinToleranceDivisor, kCoresetRowShare * rows.reservoir_row_count)));
   }

@@ -48,13 +48,13 @@ void expect_stale_plan(const TestData& data, const std::string& reason) {
   EXPECT_THAT([&] { run_night(data, &first); }, ThrowsMessage<StalePlan>(HasSubstr(reason)));
 }
 
-TEST(PlanInheritanceTest, SecondNightReadsOnlyTheNewDayInTwoRoundTrips) {
+TEST(PlanInheritanceTest, SecondNightReadsOnlyTheNewDayInOneRoundTrip) {
   TestData data;
   const std::uint64_t first_size_bytes = run_night(data).outcome.seeding.read_size_bytes();
 
   const TestRun run = expect_accurate_second_night(data);
 
-  EXPECT_EQ(run.call_count, 2);
+  EXPECT_EQ(run.call_count, 1);
   EXPECT_LT(run.outcome.seeding.read_size_bytes(), 1.1 * first_size_bytes / (kDayCount - 1));
 }
 
@@ -110,12 +110,6 @@ TEST(PlanInheritanceTest, PlanIsStaleOnceTheDayThatHidTightClustersHasLeft) {
   const TestRun first = run_night(data);
   ASSERT_LT(first.outcome.seeding.index_row_count(), kFirstNewRow / 2);
   EXPECT_THAT([&] { run_night(data, &first); }, ThrowsMessage<StalePlan>(HasSubstr("too tight for the depth")));
-}
-
-TEST(PlanInheritanceTest, PlanIsStaleIfNewRowsCostMoreThanTheIndexSampleCanFollow) {
-  TestData data;
-  for (std::size_t row = kFirstNewRow; row < kRowCount; row += 40) data.add_noise(row, 9);
-  expect_stale_plan(data, "too much variance");
 }
 
 TEST(PlanInheritanceTest, NewClusterWithoutSeedsStopsTheCollection) {

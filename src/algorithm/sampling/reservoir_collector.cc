@@ -1,11 +1,14 @@
 #include "algorithm/sampling/reservoir_collector.h"
 
 #include <algorithm>
+#include <cmath>
 #include <ranges>
 #include <utility>
 
 #include "algorithm/coreset/coreset_part.h"
 #include "algorithm/sampling/cell_factors.h"
+#include "algorithm/sampling/measurement.h"
+#include "algorithm/sampling/region_totals.h"
 #include "algorithm/sampling/sample_totals.h"
 #include "base/message.h"
 #include "base/parallel.h"
@@ -104,6 +107,7 @@ bool ReservoirCollector::plan_anchors(SiteChannel& sites) {
                          pilot_records_);
   const Pilot* pilot = pilot_fetch_->fetch_pilot(sites);
   if (pilot == nullptr) return false;
+  if (pilot->rows.empty()) sample_.inputs.predictions.Clear();
   sample_.inputs.anchors =
       compute_anchors(*pilot, decode_anchors(sample_.inputs.predictions, job_.dimension()), JobPlan(job_).error_budget);
   pilot_fetch_.reset();
@@ -147,8 +151,7 @@ proto::ReservoirSummary ReservoirCollector::open_sample() {
   return summary;
 }
 
-proto::ReservoirSummary ReservoirCollector::collect_reservoir(SiteChannel& sites,
-                                                              const proto::CollectRequest& request) {
+proto::ReservoirSummary ReservoirCollector::build_reservoir(SiteChannel& sites, const proto::CollectRequest& request) {
   if (!listed_slices_) {
     sample_size_ = listing_.value().fetch_totals(sites);
     for (const SliceState& slice : slices_) sample_size_ += slice.totals.sample().sample_size();
@@ -161,6 +164,23 @@ proto::ReservoirSummary ReservoirCollector::collect_reservoir(SiteChannel& sites
     summary_ = is_decoded ? open_sample() : make_failure(proto::ReservoirSummary::TOO_MANY_UNDECODED_ROWS);
   }
   return *summary_;
+}
+
+proto::ReservoirSummary ReservoirCollector::collect_reservoir(SiteChannel& sites,
+                                                              const proto::CollectRequest& request) {
+  if (!request.should_measure()) return build_reservoir(sites, request);
+  proto::SamplingRequest measure;
+  measure.set_measure(true);
+  const auto measurement =
+      parse_message<proto::RowMeasurement>(fetch_region_total(SamplingPlan(job_), measure, sites, measurements_));
+  // The coordinator applies this limit to all regions together.
+  const SamplingLog& log = sample_.inputs.log;
+  const bool can_read =
+      std::isinf(log.get_depth()) || sum_inlier_shares(log.get_index_plan(), measurement) <= kMaxPlanGrowth;
+  proto::ReservoirSummary summary =
+      can_read ? build_reservoir(sites, request) : make_failure(proto::ReservoirSummary::SAMPLE_TOO_LARGE);
+  *summary.mutable_measurement() = measurement;
+  return summary;
 }
 
 }  // namespace coreset

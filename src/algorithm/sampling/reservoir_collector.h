@@ -82,6 +82,7 @@ class ReservoirCollector : private SliceOutput {
   [[nodiscard]] bool plan_anchors(SiteChannel& sites);
   [[nodiscard]] bool fetch_slices(SiteChannel& sites);
   [[nodiscard]] proto::ReservoirSummary open_sample();
+  [[nodiscard]] proto::ReservoirSummary build_reservoir(SiteChannel& sites, const proto::CollectRequest& request);
 
   RegionSample sample_;
   const proto::JobSetup& job_;
@@ -89,6 +90,7 @@ class ReservoirCollector : private SliceOutput {
   std::vector<SliceState> slices_;
 
   // The state of each stage, in their order.
+  SiteSlots measurements_;
   std::vector<std::size_t> listed_indexes_;
   std::optional<SampleListing> listing_;
   std::uint64_t sample_size_ = 0;

@@ -10,6 +10,7 @@
 #include "algorithm/plan/stale_plan.h"
 #include "algorithm/sampling/cell_factors.h"
 #include "algorithm/sampling/measurement.h"
+#include "algorithm/sampling/plan_inheritance.h"
 #include "algorithm/sampling/region_totals.h"
 #include "algorithm/sampling/sample_totals.h"
 #include "algorithm/sampling/sampling_log.h"
@@ -48,6 +49,27 @@ std::vector<Reply> call_all(RegionChannel& regions, void (proto::SamplingRequest
     replies.push_back(parse_message<Reply>(payload));
   }
   return replies;
+}
+
+std::vector<proto::ReservoirSummary> collect_reservoirs(RegionChannel& regions,
+                                                        std::span<const proto::CollectRequest> limits) {
+  std::vector<proto::SamplingRequest> requests(limits.size());
+  for (auto [request, limit] : std::views::zip(requests, limits)) *request.mutable_collect() = limit;
+  return {std::from_range,
+          regions.call_regions(requests) | std::views::transform(parse_message<proto::ReservoirSummary>)};
+}
+
+// Each region may grow by the plan's factor, and a small one by more. One whose sample was empty has no anchors.
+std::vector<proto::CollectRequest> limit_samples(std::span<const double> planned_sizes) {
+  const double mean_size =
+      std::reduce(planned_sizes.begin(), planned_sizes.end()) / static_cast<double>(planned_sizes.size());
+  std::vector<proto::CollectRequest> requests(planned_sizes.size());
+  for (auto [request, size] : std::views::zip(requests, planned_sizes)) {
+    request.set_should_measure(true);
+    request.set_max_sample_size(
+        size > 0 ? static_cast<std::uint64_t>(kMaxPlanGrowth * size + (kMaxPlanGrowth - 1) * mean_size) : 0);
+  }
+  return requests;
 }
 
 void check_row_count(const proto::JobSetup& job, std::uint64_t zero_vector_count) {
@@ -105,7 +127,7 @@ class SamplingDriver {
     outcome_.slices = divide_into_slices(partitions, {}, plan.min_slice_share());
     regions_.prepare_reservoirs(outcome_.slices, sample_sizes, plan.mean_cost());
 
-    const auto summaries = collect_reservoirs(std::vector<proto::CollectRequest>(partitions.size()));
+    const auto summaries = collect_reservoirs(regions_, std::vector<proto::CollectRequest>(partitions.size()));
     for (const proto::ReservoirSummary& summary : summaries) {
       check_argument(summary.outcome() == proto::ReservoirSummary::COLLECTED,
                      "cannot sample accurately: over {} sampled rows of one region differ from their neighbors only in "
@@ -122,24 +144,12 @@ class SamplingDriver {
     return outcome_;
   }
 
-  ReservoirOutcome inherit_plan(std::span<const RegionPartitions> partitions, const proto::StoredPlan& earlier) {
-    const proto::ReservoirPlan& plan = outcome_.plan = earlier.plan();
-    for (const proto::SamplingEntry& entry : plan.entries()) append_entry(entry);
-    depth_ = log_.get_depth();
+  // `summaries` are those of the reservoirs that the relays have collected under `plan`.
+  ReservoirOutcome check_plan(const proto::ReservoirPlan& plan, std::span<const RegionPartitions> partitions,
+                              std::span<const proto::ReservoirSummary> summaries) {
+    outcome_.plan = plan;
+    depth_ = SamplingLog(plan.entries()).get_depth();
     outcome_.seeding.set_seed_count(plan.seed_count());
-    outcome_.slices =
-        divide_into_slices(partitions, std::vector(std::from_range, earlier.regions()), plan.min_slice_share());
-    const std::vector<double> sample_sizes(std::from_range, plan.sample_sizes());
-    regions_.prepare_reservoirs(outcome_.slices, sample_sizes, plan.mean_cost());
-
-    const double planned_size = std::reduce(sample_sizes.begin(), sample_sizes.end());
-    std::vector<proto::CollectRequest> requests(partitions.size());
-    for (auto [request, size] : std::views::zip(requests, sample_sizes)) {
-      // A small region may grow by more. One whose sample was empty has no anchors.
-      const double slack = (kMaxPlanGrowth - 1) * planned_size / static_cast<double>(requests.size());
-      request.set_max_sample_size(size > 0 ? static_cast<std::uint64_t>(kMaxPlanGrowth * size + slack) : 0);
-    }
-    const auto summaries = collect_reservoirs(requests);
     for (const auto [summary, region] : std::views::zip(summaries, partitions)) {
       if (summary.outcome() == proto::ReservoirSummary::SAMPLE_TOO_LARGE)
         throw StalePlan(fmt::format("the reservoir of region={} has outgrown the plan", region.region));
@@ -150,7 +160,8 @@ class SamplingDriver {
     }
     const TotalsSum sum = sum_totals(summaries);
     describe_reservoirs(summaries, sum);
-    check_inherited_sample(sum.totals.sample(), planned_size);
+    check_inherited_sample(sum.totals.sample(),
+                           static_cast<double>(std::reduce(plan.sample_sizes().begin(), plan.sample_sizes().end())));
     return outcome_;
   }
 
@@ -328,13 +339,6 @@ class SamplingDriver {
     outcome_.row_count = job_.row_count() - zero_vector_count;
   }
 
-  std::vector<proto::ReservoirSummary> collect_reservoirs(std::span<const proto::CollectRequest> limits) {
-    std::vector<proto::SamplingRequest> requests(limits.size());
-    for (auto [request, limit] : std::views::zip(requests, limits)) *request.mutable_collect() = limit;
-    return {std::from_range,
-            regions_.call_regions(requests) | std::views::transform(parse_message<proto::ReservoirSummary>)};
-  }
-
   [[nodiscard]] TotalsSum sum_totals(std::span<const proto::ReservoirSummary> summaries) const {
     TotalsSum sum(outcome_.seeding.seed_count());
     for (const proto::ReservoirSummary& summary : summaries) sum.add_totals(summary.totals());
@@ -343,6 +347,7 @@ class SamplingDriver {
 
   void describe_reservoirs(std::span<const proto::ReservoirSummary> summaries, const TotalsSum& sum) {
     const proto::SampleTotals& sample = sum.totals.sample();
+    outcome_.transform = index_plan_.transform();
     count_rows(sum.cell_weights, sample.zero_vector_count());
     outcome_.seeding.set_index_row_count(sample.index_row_count());
     outcome_.cell_factors =
@@ -370,14 +375,10 @@ class SamplingDriver {
   ReservoirOutcome outcome_;
 };
 
-}  // namespace
-
-MeasureOutcome measure_rows(RegionChannel& regions, const proto::JobSetup& job,
-                            const proto::JobParameters& parameters) {
+MeasureOutcome merge_measurements(std::span<const proto::RowMeasurement> parts, const proto::JobSetup& job,
+                                  const proto::JobParameters& parameters) {
   MeasureOutcome outcome;
-  for (const auto& part : call_all<proto::RowMeasurement>(regions, &proto::SamplingRequest::set_measure)) {
-    merge_measurement(outcome.measurement, part, job.dimension());
-  }
+  for (const proto::RowMeasurement& part : parts) merge_measurement(outcome.measurement, part, job.dimension());
   if (outcome.measurement.row_count() != job.row_count()) {
     throw Error(ErrorCode::kInternal, "the sites measured row_count={}, expected {}", outcome.measurement.row_count(),
                 job.row_count());
@@ -396,14 +397,38 @@ MeasureOutcome measure_rows(RegionChannel& regions, const proto::JobSetup& job,
   return outcome;
 }
 
+}  // namespace
+
+MeasureOutcome measure_rows(RegionChannel& regions, const proto::JobSetup& job,
+                            const proto::JobParameters& parameters) {
+  return merge_measurements(call_all<proto::RowMeasurement>(regions, &proto::SamplingRequest::set_measure), job,
+                            parameters);
+}
+
 ReservoirOutcome sample_reservoirs(RegionChannel& regions, const proto::JobSetup& job, const MeasureOutcome& measured,
                                    std::span<const RegionPartitions> partitions) {
   return SamplingDriver(regions, job, measured).make_plan(partitions);
 }
 
-ReservoirOutcome inherit_reservoirs(RegionChannel& regions, const proto::JobSetup& job, const MeasureOutcome& measured,
-                                    std::span<const RegionPartitions> partitions, const proto::StoredPlan& earlier) {
-  return SamplingDriver(regions, job, measured).inherit_plan(partitions, earlier);
+ReservoirOutcome inherit_reservoirs(RegionChannel& regions, const proto::JobSetup& job,
+                                    const proto::JobParameters& parameters,
+                                    std::span<const RegionPartitions> partitions, const proto::StoredPlan& earlier,
+                                    std::optional<MeasureOutcome>& measured) {
+  const proto::ReservoirPlan& plan = earlier.plan();
+  for (const proto::SamplingEntry& entry : plan.entries()) regions.append_entry(entry);
+  std::vector<RegionSlices> slices =
+      divide_into_slices(partitions, std::vector(std::from_range, earlier.regions()), plan.min_slice_share());
+  const std::vector<double> sample_sizes(std::from_range, plan.sample_sizes());
+  regions.prepare_reservoirs(slices, sample_sizes, plan.mean_cost());
+  const std::vector<proto::ReservoirSummary> summaries = collect_reservoirs(regions, limit_samples(sample_sizes));
+
+  measured = merge_measurements(
+      std::vector(std::from_range, summaries | std::views::transform(&proto::ReservoirSummary::measurement)), job,
+      parameters);
+  const MeasureOutcome inherited = inherit_transform(job, *measured, SamplingLog(plan.entries()));
+  ReservoirOutcome outcome = SamplingDriver(regions, job, inherited).check_plan(plan, partitions, summaries);
+  outcome.slices = std::move(slices);
+  return outcome;
 }
 
 }  // namespace coreset

@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -51,6 +52,7 @@ struct ReservoirOutcome {
   double sketch_rounding_cost = 0;  // See ReservoirTotals; without the value scale.
   bool has_shared_cell = false;     // See ReservoirTotals.
   proto::ReservoirPlan plan;
+  proto::RowTransform transform;  // That of the plan.
   std::vector<RegionSlices> slices;
   // Empty unless the plan is inherited. A region whose reservoir was empty has a header without fields.
   std::vector<proto::RegionHeader> inherited_headers;
@@ -67,11 +69,12 @@ struct ReservoirOutcome {
                                                  const MeasureOutcome& measured,
                                                  std::span<const RegionPartitions> partitions);
 
-// Uses the plan of `earlier`, for which find_renewal_reason() has found none. `measured` has its transform.
-// Throws StalePlan if the sample shows that the plan no longer fits.
+// Uses the plan of `earlier`, and measures the rows in the same round trip. Follows check_plan_partitions().
+// Sets `measured` as measure_rows() would, and then throws StalePlan if the plan does not fit.
 [[nodiscard]] ReservoirOutcome inherit_reservoirs(RegionChannel& regions, const proto::JobSetup& job,
-                                                  const MeasureOutcome& measured,
+                                                  const proto::JobParameters& parameters,
                                                   std::span<const RegionPartitions> partitions,
-                                                  const proto::StoredPlan& earlier);
+                                                  const proto::StoredPlan& earlier,
+                                                  std::optional<MeasureOutcome>& measured);
 
 }  // namespace coreset

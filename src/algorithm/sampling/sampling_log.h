@@ -11,6 +11,11 @@ namespace coreset {
 // The entries of the sites' log that decide the rows' rates.
 class SamplingLog {
  public:
+  SamplingLog() = default;
+  explicit SamplingLog(const google::protobuf::RepeatedPtrField<proto::SamplingEntry>& entries) {
+    for (const proto::SamplingEntry& entry : entries) append_entry(entry);
+  }
+
   // Removes the entries that `entry` supersedes.
   void append_entry(const proto::SamplingEntry& entry);
 

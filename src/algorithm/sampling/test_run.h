@@ -88,15 +88,18 @@ struct TestRun {
         job.set_row_count(job.row_count() + segment.row_count);
     }
     MemoryRegions& regions = *(nodes = std::make_unique<MemoryRegions>(pointers, 2, job));
-    measured = measure_rows(regions, job, parameters);
-    if (projection_seed) measured.index_plan.set_projection_seed(*projection_seed);
-    outcome =
-        earlier != nullptr ? inherit_plan(*earlier) : sample_reservoirs(regions, job, measured, regions.partitions);
+    if (earlier != nullptr) {
+      inherit_plan(parameters, *earlier);
+    } else {
+      measured = measure_rows(regions, job, parameters);
+      if (projection_seed) measured.index_plan.set_projection_seed(*projection_seed);
+      outcome = sample_reservoirs(regions, job, measured, regions.partitions);
+    }
     call_count = regions.call_count;
     for (MemoryRegion& region : regions.regions) reservoirs.push_back(region.collector->get_sample().reservoir);
   }
 
-  ReservoirOutcome inherit_plan(const TestRun& earlier) {
+  void inherit_plan(const proto::JobParameters& parameters, const TestRun& earlier) {
     proto::StoredPlan stored;
     *stored.mutable_plan() = earlier.outcome.plan;
     for (auto [region, previous, slices] :
@@ -105,8 +108,9 @@ struct TestRun {
       region.inputs.anchors = previous.collector->get_sample().inputs.anchors;
       region.cache = previous.cache;
     }
-    measured = inherit_transform(job, measured, nodes->partitions, stored);
-    return inherit_reservoirs(*nodes, job, measured, nodes->partitions, stored);
+    check_plan_partitions(job, nodes->partitions, stored);
+    std::optional<MeasureOutcome> measured_rows;
+    outcome = inherit_reservoirs(*nodes, job, parameters, nodes->partitions, stored, measured_rows);
   }
 
   [[nodiscard]] double estimate_cost(MatrixView centers) const {
@@ -137,7 +141,7 @@ struct TestRun {
 
 // Checks the weights, and the cost on all the planted centers, on half of them and on one. Transforms the data.
 inline void expect_accurate_run(const TestRun& run, TestData& data) {
-  const ColumnTransform transform = decode_transform(run.measured.index_plan.transform(), kDimension);
+  const ColumnTransform transform = decode_transform(run.outcome.transform, kDimension);
   for (std::size_t row = 0; row < data.centers.get_row_count(); ++row)
     transform.round_row(data.centers.get_row(row), {});
   data.weights.resize(data.rows.get_row_count(), 1);

@@ -400,33 +400,19 @@ std::string RegionClient::call_relay(const std::string& step, proto::RelayReques
 
 std::vector<std::string> call_regions(JobOperation& operation, const RegionClients& regions, const std::string& step,
                                       const std::string& checkpoint_key,
-                                      const std::function<proto::RelayRequest(std::size_t)>& make_call,
-                                      const proto::RelayLogEntry* next_entry) {
+                                      const std::function<proto::RelayRequest(std::size_t)>& make_call) {
   JobContext& context = operation.dependencies.context;
   operation.check_running();
-  std::vector<std::size_t> log_sizes;
-  for (const auto& region : regions) {
-    log_sizes.push_back(region->get_log_size());
-    if (next_entry != nullptr) region->append_entry(*next_entry);
-  }
   if (const auto stored = checkpoint_key.empty() ? std::nullopt : context.load_blob(checkpoint_key)) {
     for (const auto& region : regions) region->assume_log_delivered();
     const auto checkpoint = parse_message<proto::StepCheckpoint>(*stored);
     return {checkpoint.payloads().begin(), checkpoint.payloads().end()};
   }
   std::vector<std::string> payloads(regions.size());
-  const std::size_t call_count = regions.size() * (next_entry != nullptr ? 2 : 1);
-  run_concurrently(operation.dependencies.runtime, call_count, call_count, [&](std::size_t call) {
+  run_concurrently(operation.dependencies.runtime, regions.size(), regions.size(), [&](std::size_t index) {
+    RegionClient& region = *regions[index];
     operation.run_task([&] {
-      const std::size_t index = call % regions.size();
-      if (call == index) {
-        payloads[index] =
-            regions[index]->call_relay(step, make_call(index), log_sizes[index], CallPriority::kInteractive);
-        return;
-      }
-      proto::RelayRequest delivery;
-      delivery.mutable_deliver();
-      std::ignore = regions[index]->call_relay(step, delivery, log_sizes[index] + 1);
+      payloads[index] = region.call_relay(step, make_call(index), region.get_log_size(), CallPriority::kInteractive);
     });
   });
   if (!checkpoint_key.empty()) {

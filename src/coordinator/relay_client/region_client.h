@@ -103,10 +103,8 @@ using RegionClients = std::vector<std::unique_ptr<RegionClient>>;
 
 // Sends make_call(region_index) to every region, concurrently, and returns the payloads. They are stored under
 // `checkpoint_key`, and a job that resumes takes them from there. An empty key stores nothing.
-// `next_entry`, if set, follows in each log. It crosses the link while the relay works on the call.
 std::vector<std::string> call_regions(JobOperation& operation, const RegionClients& regions, const std::string& step,
                                       const std::string& checkpoint_key,
-                                      const std::function<proto::RelayRequest(std::size_t)>& make_call,
-                                      const proto::RelayLogEntry* next_entry = nullptr);
+                                      const std::function<proto::RelayRequest(std::size_t)>& make_call);
 
 }  // namespace coreset

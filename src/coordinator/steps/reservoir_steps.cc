@@ -20,6 +20,10 @@ constexpr const char* kPlanKey = "plan";
 constexpr std::uint32_t kPlanFormatVersion = 1;
 // The initial centers' squared error at the relays, over a row's mean cost.
 constexpr double kCenterDistortion = 1e-3;
+// A relay that has restarted needs all earlier differences of the centers. Beyond these limits they start from zero
+// again.
+constexpr std::size_t kMaxCenterSizeRatio = 4;
+constexpr int kMaxCenterEntryCount = 64;
 
 proto::StoredPlan load_plan(const SourceJob& source) {
   std::optional<std::string> blob;
@@ -54,25 +58,29 @@ void ReservoirSteps::append_setups() {
   }
 }
 
-MeasureOutcome ReservoirSteps::measure_rows() {
-  return coreset::measure_rows(*this, job_, operation_.specification.parameters());
-}
-
-ReservoirOutcome ReservoirSteps::inherit_plan(MeasureOutcome& measured, const JobSources& sources,
-                                              const GetCenters& get_initial_centers) {
-  const proto::StoredPlan earlier = load_plan(*sources.plan_source);
-  const MeasureOutcome inherited = inherit_transform(job_, measured, partitions_, earlier);
+ReservoirOutcome ReservoirSteps::inherit_plan(const SourceJob& source, const GetCenters& get_initial_centers) {
+  const proto::StoredPlan earlier = load_plan(source);
+  check_plan_partitions(job_, partitions_, earlier);
   origin_.set_is_inherited(true);
   origin_.set_job_id(earlier.job_id());
   std::vector<proto::RegionHeader> headers;
   for (const auto& region : regions_) {
     proto::RelayLogEntry entry;
-    *entry.mutable_inherited_header() = headers.emplace_back(
-        load_plan_header(*sources.plan_source, region->get_region().name()).value_or(proto::RegionHeader()));
+    *entry.mutable_inherited_header() =
+        headers.emplace_back(load_plan_header(source, region->get_region().name()).value_or(proto::RegionHeader()));
     if (headers.back().has_plan()) region->append_entry(entry, proto::ENTRY_SCOPE_INHERITED);
   }
-  initial_centers_ = get_initial_centers(inherited.index_plan.transform());
-  ReservoirOutcome outcome = inherit_reservoirs(*this, job_, inherited, partitions_, earlier);
+  std::size_t size_bytes = 0;
+  for (const proto::EncodedAnchors& differences : earlier.center_differences())
+    size_bytes += differences.ByteSizeLong();
+  if (size_bytes > 0 && size_bytes <= kMaxCenterSizeRatio * earlier.center_differences(0).ByteSizeLong() &&
+      earlier.center_differences_size() < kMaxCenterEntryCount &&
+      earlier.center_differences().rbegin()->anchor_count() <= source.centers.get_row_count()) {
+    for (const proto::EncodedAnchors& differences : earlier.center_differences())
+      append_centers(differences, proto::ENTRY_SCOPE_INHERITED);
+  }
+  ReservoirOutcome outcome =
+      inherit_reservoirs(*this, job_, operation_.specification.parameters(), partitions_, earlier, measured_);
 
   std::vector<proto::RegionHeader> used_headers;
   std::vector<proto::CoresetOutcome> forecasts;
@@ -85,15 +93,16 @@ ReservoirOutcome ReservoirSteps::inherit_plan(MeasureOutcome& measured, const Jo
   }
   if (const auto reason = find_coreset_renewal_reason(JobPlan(job_), used_headers, forecasts)) throw StalePlan(*reason);
   outcome.inherited_headers = std::move(headers);
-  measured = inherited;
+  *measured_.value().index_plan.mutable_transform() = outcome.transform;
+  initial_centers_ = get_initial_centers(get_measured());
+  send_initial_centers(outcome.plan.mean_cost());
   return outcome;
 }
 
-ReservoirOutcome ReservoirSteps::sample_rows(MeasureOutcome& measured, const JobSources& sources,
-                                             const GetCenters& get_initial_centers) {
+ReservoirOutcome ReservoirSteps::sample_rows(const JobSources& sources, const GetCenters& get_initial_centers) {
   if (sources.plan_source != nullptr) {
     try {
-      return inherit_plan(measured, sources, get_initial_centers);
+      return inherit_plan(*sources.plan_source, get_initial_centers);
     } catch (const StalePlan& stale) {
       spdlog::info("job_id={} makes a new plan: {}", operation_.specification.job_id(), stale.reason);
       origin_.set_renewal_reason(stale.reason);
@@ -102,9 +111,30 @@ ReservoirOutcome ReservoirSteps::sample_rows(MeasureOutcome& measured, const Job
   }
   origin_.set_is_inherited(false);
   origin_.set_job_id(operation_.specification.job_id());
-  centers_entry_.Clear();
-  initial_centers_ = get_initial_centers(measured.index_plan.transform());
-  return sample_reservoirs(*this, job_, measured, partitions_);
+  center_differences_.clear();
+  shared_centers_ = {};
+  if (!measured_) measured_ = measure_rows(*this, job_, operation_.specification.parameters());
+  initial_centers_ = get_initial_centers(*measured_);
+  return sample_reservoirs(*this, job_, *measured_, partitions_);
+}
+
+const proto::EncodedAnchors& ReservoirSteps::get_anchor_predictions() const {
+  return center_differences_.empty() ? proto::EncodedAnchors::default_instance() : center_differences_.front();
+}
+
+void ReservoirSteps::append_centers(const proto::EncodedAnchors& differences, proto::EntryScope scope) {
+  proto::RelayLogEntry entry;
+  *entry.mutable_initial_centers() = center_differences_.emplace_back(differences);
+  for (const auto& region : regions_) region->append_entry(entry, scope);
+  shared_centers_ = decode_anchors(differences, job_.dimension(), shared_centers_);
+}
+
+// A center that has not moved since the earlier entries keeps its bits, and so the relays keep its rows' labels.
+void ReservoirSteps::send_initial_centers(double mean_cost) {
+  if (initial_centers_.row_count == 0) return;
+  const std::vector tolerances(initial_centers_.row_count, static_cast<float>(kCenterDistortion * mean_cost));
+  append_centers(encode_anchors(convert_matrix<float>(initial_centers_), tolerances, shared_centers_),
+                 proto::ENTRY_SCOPE_INHERITABLE);
 }
 
 void ReservoirSteps::store_plan(const ReservoirOutcome& outcome, proto::JobResult& result) const {
@@ -113,6 +143,7 @@ void ReservoirSteps::store_plan(const ReservoirOutcome& outcome, proto::JobResul
   stored.set_job_id(origin_.job_id());
   *stored.mutable_plan() = outcome.plan;
   for (const RegionSlices& slices : outcome.slices) *stored.add_regions() = slices.stored;
+  stored.mutable_center_differences()->Assign(center_differences_.begin(), center_differences_.end());
   operation_.dependencies.context.store_blob(kPlanKey, stored.SerializeAsString());
   result.add_blob_keys(kPlanKey);
   *result.mutable_plan() = origin_;
@@ -138,26 +169,22 @@ void ReservoirSteps::prepare_reservoirs(std::span<const RegionSlices> slices, st
     *entry.mutable_slices() = region_slices.list;
     region->append_entry(entry);
   }
-  if (initial_centers_.row_count == 0) return;
-  *centers_entry_.mutable_initial_centers() =
-      encode_anchors(convert_matrix<float>(initial_centers_),
-                     std::vector(initial_centers_.row_count, static_cast<float>(kCenterDistortion * mean_cost)));
-  // New anchors start from the centers. Inherited ones do not, so the centers then travel during the collection.
-  if (origin_.is_inherited()) return;
-  for (const auto& region : regions_) region->append_entry(centers_entry_);
+  // New anchors start from the centers.
+  if (!origin_.is_inherited()) send_initial_centers(mean_cost);
 }
 
 std::vector<std::string> ReservoirSteps::call_regions(std::span<const proto::SamplingRequest> requests) {
   const std::string step = get_step_name(requests.front());
+  const bool includes_measure = requests.front().collect().should_measure();
+  if (includes_measure) operation_.progress.start_step("measure");
   operation_.progress.start_step(step);
   std::vector<std::string> payloads = coreset::call_regions(
-      operation_, regions_, step, fmt::format("{}/{}", step, call_count_++),
-      [&](std::size_t region) {
+      operation_, regions_, step, fmt::format("{}/{}", step, call_count_++), [&](std::size_t region) {
         proto::RelayRequest request;
         *request.mutable_sampling() = requests[region];
         return request;
-      },
-      origin_.is_inherited() && centers_entry_.has_initial_centers() ? &centers_entry_ : nullptr);
+      });
+  if (includes_measure) operation_.progress.finish_step("measure");
   operation_.progress.finish_step(step);
   return payloads;
 }

@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <functional>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -15,26 +16,26 @@ namespace coreset {
 // The steps that build the reservoirs. Each call to the relays is a checkpoint, and counts toward its step.
 class ReservoirSteps final : private RegionChannel {
  public:
-  using GetCenters = std::function<Float64MatrixView(const proto::RowTransform&)>;
+  using GetCenters = std::function<Float64MatrixView(const MeasureOutcome&)>;
 
   // `setups` has one entry, with at least one site, for each of `regions`, whose logs are empty. The arguments must
   // outlive the object.
   ReservoirSteps(JobOperation& operation, const RegionClients& regions, std::span<const proto::RegionSetup> setups);
 
-  // Returns the moments of the rows, and the transform of a new plan.
-  [[nodiscard]] MeasureOutcome measure_rows();
-
   // Uses the plan of `sources.plan_source` if it fits the rows, and otherwise makes one. `get_initial_centers` returns
-  // the scaled centers of the warm start in the units of a transform, or none. Leaves the plan's transform in
-  // `measured`.
-  [[nodiscard]] ReservoirOutcome sample_rows(MeasureOutcome& measured, const JobSources& sources,
-                                             const GetCenters& get_initial_centers);
+  // the scaled centers of the warm start in the units of its argument, or none.
+  [[nodiscard]] ReservoirOutcome sample_rows(const JobSources& sources, const GetCenters& get_initial_centers);
+
+  // The others follow sample_rows. This has the transform of the job's plan.
+  [[nodiscard]] const MeasureOutcome& get_measured() const { return measured_.value(); }
 
   // Stores the plan and the slices for later jobs, and describes them in `result`.
   void store_plan(const ReservoirOutcome& outcome, proto::JobResult& result) const;
 
   // Returns the initial centers as the relays have received them.
-  [[nodiscard]] const proto::EncodedAnchors& get_shared_centers() const { return centers_entry_.initial_centers(); }
+  [[nodiscard]] MatrixView get_shared_centers() const { return shared_centers_; }
+  // Returns their encoding, unless the plan is inherited.
+  [[nodiscard]] const proto::EncodedAnchors& get_anchor_predictions() const;
 
  private:
   [[nodiscard]] std::vector<std::size_t> list_site_counts() const override;
@@ -44,9 +45,10 @@ class ReservoirSteps final : private RegionChannel {
                           double mean_cost) override;
 
   void append_setups();
+  void append_centers(const proto::EncodedAnchors& differences, proto::EntryScope scope);
+  void send_initial_centers(double mean_cost);
   // Throws StalePlan.
-  [[nodiscard]] ReservoirOutcome inherit_plan(MeasureOutcome& measured, const JobSources& sources,
-                                              const GetCenters& get_initial_centers);
+  [[nodiscard]] ReservoirOutcome inherit_plan(const SourceJob& source, const GetCenters& get_initial_centers);
 
   JobOperation& operation_;
   const RegionClients& regions_;
@@ -54,9 +56,11 @@ class ReservoirSteps final : private RegionChannel {
   const proto::JobSetup& job_;
   std::vector<RegionPartitions> partitions_;
   std::size_t call_count_ = 0;
+  std::optional<MeasureOutcome> measured_;
   proto::PlanOrigin origin_;
   Float64MatrixView initial_centers_;
-  proto::RelayLogEntry centers_entry_;
+  std::vector<proto::EncodedAnchors> center_differences_;
+  Matrix shared_centers_;
 };
 
 }  // namespace coreset

@@ -41,7 +41,7 @@ class CoresetPlanner {
           reservoirs.inherited_headers.empty() ? nullptr : &reservoirs.inherited_headers[region];
       request_.regions.push_back({reservoirs.slices[region].summaries,
                                   header != nullptr ? header->plan() : proto::CoresetPlan(), header,
-                                  header != nullptr ? header->initial_centers() : inputs.shared_centers});
+                                  header != nullptr ? header->initial_centers() : inputs.anchor_predictions});
     }
     std::erase(regions, nullptr);
     if (!reservoirs.inherited_headers.empty()) return;
@@ -122,7 +122,6 @@ proto::JobResult summarize_reservoirs(JobOperation& operation, RegionClients& re
                                       const ReservoirOutcome& reservoirs) {
   const proto::JobSetup& job = inputs.job;
   const InitialCenters& initial_centers = inputs.initial_centers;
-  const proto::EncodedAnchors& shared_centers = inputs.shared_centers;
   const JobPlan plan(job);
   if (reservoirs.inherited_headers.empty()) inputs.decoded_parts.clear_parts();
   CoresetPlanner planner(operation, regions, inputs, reservoirs);
@@ -134,10 +133,9 @@ proto::JobResult summarize_reservoirs(JobOperation& operation, RegionClients& re
                                                    reservoirs.reservoir_row_count, reservoirs.row_count, plan.k);
   RefineOutcome refined;
   operation.run_task([&] {
-    refined = run_refine_step(operation, regions, job,
-                              run_solve_step(operation, job, *transfer, initial_centers, is_complete),
-                              decode_anchors(shared_centers, plan.dimension), overfit_bound,
-                              [&](Float64MatrixView centers) { calibration->start_labeling(centers); });
+    refined = run_refine_step(
+        operation, regions, job, run_solve_step(operation, job, *transfer, initial_centers, is_complete),
+        inputs.shared_centers, overfit_bound, [&](Float64MatrixView centers) { calibration->start_labeling(centers); });
   });
   const RefinedCenters& clusters = refined.clusters;
 

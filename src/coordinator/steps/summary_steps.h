@@ -15,7 +15,9 @@ struct SummaryInputs {
   const JobSources& sources;
   const InitialCenters& initial_centers;
   // The initial centers as the relays have them.
-  const proto::EncodedAnchors& shared_centers;
+  // See ReservoirSteps for these two.
+  MatrixView shared_centers;
+  const proto::EncodedAnchors& anchor_predictions;
   DecodedParts& decoded_parts;
 };
 
