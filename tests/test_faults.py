@@ -142,9 +142,6 @@ def test_job_survives_three_restarts_of_the_largest_regions_relay(tmp_path):
         check_job_under_faults(cluster, restart_relay)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=coreset.ResourceExhaustedError, reason="each restarted relay fetches its whole sample again"
-)
 def test_job_with_all_rows_in_one_region_survives_five_restarts_of_its_relay(tmp_path):
     def count_site_bytes():
         counts = cluster.get_status()["bytes"]
