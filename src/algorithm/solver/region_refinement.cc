@@ -10,13 +10,6 @@
 
 namespace coreset {
 
-Assignment remove_noise(Assignment assignment, const Reservoir& reservoir) {
-  for (std::size_t row = 0; row < assignment.costs.size(); ++row) {
-    assignment.costs[row] = std::max(0.0F, assignment.costs[row] - reservoir.noise_costs[row]);
-  }
-  return assignment;
-}
-
 const proto::RegionMoments& RegionRefinement::compute_reply(std::span<const proto::CenterUpdate* const> updates) {
   check_argument(!updates.empty(), "cannot refine centers: update_count=0, expected at least 1");
   // A round that throws leaves no state, so the next call replays all rounds.

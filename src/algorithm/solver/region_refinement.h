@@ -14,9 +14,6 @@
 
 namespace coreset {
 
-// Returns `assignment` with each row's quantization noise removed from its cost.
-Assignment remove_noise(Assignment assignment, const Reservoir& reservoir);
-
 // A relay's side of refinement. Not thread-safe.
 class RegionRefinement {
  public:
