@@ -3,6 +3,7 @@
 #pragma once
 
 #include <compare>
+#include <span>
 #include <string_view>
 
 namespace coreset {
@@ -10,14 +11,18 @@ namespace coreset {
 // The name that Hive, Spark and PyArrow give the partition of a null value.
 inline constexpr std::string_view kNullPartitionName = "__HIVE_DEFAULT_PARTITION__";
 
-// A name that is a number, and each run of digits in any other name, compares by its numeric value. An escape such as
-// %3A compares as its character. So "9" precedes "10", and "2024-1-5" is equivalent to "2024-01-05". Null is last.
+// Numbers compare by value, and an escape such as %3A as its character. So "9" precedes "10", and "2024-1-5" is
+// equivalent to "2024-01-05". A point is decimal, except in a date or a version. Null is last.
 [[nodiscard]] std::weak_ordering compare_partition_values(std::string_view left, std::string_view right);
 
 // A total order: by value, and equivalent names by their bytes.
 [[nodiscard]] bool is_partition_before(std::string_view left, std::string_view right);
 
-// Both bounds are inclusive, and an empty one is open. Null is within no bound other than its own name.
+// Both bounds are inclusive, and an empty one is open. Null is within no bound other than its own name. A bound such as
+// "203002" is the start of that month beside a name such as "20300201".
 [[nodiscard]] bool is_partition_in_range(std::string_view name, std::string_view first, std::string_view last);
+
+// Throws kInvalidArgument if the form of `names` contradicts a reading as fractions or dates that decides their range.
+void check_range_is_unambiguous(std::span<const std::string_view> names, std::string_view first, std::string_view last);
 
 }  // namespace coreset

@@ -2,8 +2,11 @@
 
 #include <gtest/gtest.h>
 
+#include <array>
 #include <string_view>
 #include <vector>
+
+#include "base/error.h"
 
 namespace coreset {
 namespace {
@@ -25,6 +28,37 @@ TEST(PartitionOrderTest, NumbersCompareByValue) {
 TEST(PartitionOrderTest, DigitsWithinNamesCompareByValue) {
   expect_ascending({"+00000002", "2024", "2024-1-9", "2024-01-10", "2024-2-1", "2024-12-01", "2025", "nan", "week-9",
                     "week-10", "week-a", kNullPartitionName});
+}
+
+TEST(PartitionOrderTest, PointIsDecimalExceptInDatesAndVersions) {
+  expect_ascending({"2029.12", "2030.1", "2030.02", "2030.02.01", "2030.9", "2030.10", "2030.12"});
+  expect_ascending({"m=2030.9", "m=2030.10", "v1.9", "v1.10"});
+  expect_ascending({"1.2.3", "1.2.10", "1.10.0"});
+  expect_ascending({"T00", "T00.125", "T00.25", "T00.5", "T01", "T10.25", "T10.5"});
+  expect_ascending({"1800000000.00000001", "1800000000.000000011", "1800000000.00000002"});
+}
+
+TEST(PartitionOrderTest, BoundMayBeAPrefixOfDatesAndVersions) {
+  using Names = std::array<std::string_view, 3>;
+  for (const auto [before, bound, after] :
+       {Names{"20300131", "203002", "20300201"}, Names{"202912", "2030", "203001"},
+        Names{"d2030013123", "d20300201", "d2030020100"}, Names{"2030.01.31", "2030.02", "2030.02.01"},
+        Names{"30.01.31", "30.02", "30.02.01"}, Names{"1.1.5", "1.2", "1.10.0"}}) {
+    EXPECT_FALSE(is_partition_in_range(before, bound, "")) << bound;
+    EXPECT_TRUE(is_partition_in_range(after, bound, "")) << bound;
+    EXPECT_NO_THROW(check_range_is_unambiguous(std::array{before, after}, bound, ""));
+  }
+}
+
+TEST(PartitionOrderTest, RangeIsRefusedIfItDependsOnAReadingThatTheNamesContradict) {
+  const std::vector<std::string_view> versions = {"r-1.2", "r-1.9", "r-1.10", "r-2.0"};
+  EXPECT_THROW(check_range_is_unambiguous(versions, "r-1.9", ""), Error);
+  EXPECT_NO_THROW(check_range_is_unambiguous(versions, "r-2.0", ""));
+  const std::vector<std::string_view> integers = {"2031", "77000", "203001"};
+  EXPECT_THROW(check_range_is_unambiguous(integers, "2031", ""), Error);
+  EXPECT_NO_THROW(check_range_is_unambiguous(integers, "002031", ""));
+  EXPECT_NO_THROW(check_range_is_unambiguous(std::vector<std::string_view>{"0.10", "0.25", "0.50"}, "0.5", ""));
+  EXPECT_NO_THROW(check_range_is_unambiguous(std::vector<std::string_view>{"0.25", "0.5", "1.0"}, "0.5", ""));
 }
 
 TEST(PartitionOrderTest, EscapesCompareAsTheirCharacters) {

@@ -5,7 +5,10 @@ import datetime
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
+import pytest
 from fleet import make_rows
+
+import coreset
 
 ROWS_PER_PARTITION = 10
 
@@ -63,3 +66,28 @@ def test_site_versions_counts_each_pin_at_the_version_in_its_report(fleet):
     fleet.client.delete_job(job_ids[1])
     assert [version["pin_count"] for version in list_versions()] == [0, 0, 2, 0]
     assert [version["commit_unix_ms"] for version in list_versions()] == commit_times
+
+
+@pytest.mark.parametrize(
+    ("names", "first", "last", "expected_names"),
+    [
+        (["2030.1", "2030.10"], "2030.10", "2030.10", ["2030.10"]),
+        (["2030.1", "2030.2", "2030.12", "2031.1"], "2030.1", "2030.12", ["2030.1", "2030.12", "2030.2"]),
+        (["2030.01.31", "2030.02.01"], "2030.02", None, ["2030.02.01"]),
+        (["20291231", "20300109", "20300201"], "203002", None, ["20300201"]),
+        (["202912", "20300109", "203002", "20300301"], "20300109", "203002", ["20300109", "203002"]),
+        (["T00.25", "T00.5", "T01"], "T00.5", None, ["T00.5", "T01"]),
+    ],
+)
+def test_bounds_select_dates_and_fractions(fleet, names, first, last, expected_names):
+    for seed, name in enumerate(names):
+        fleet.ingest_rows(fleet.A, make_rows(ROWS_PER_PARTITION, seed), partition=name)
+    partitions = run_range(fleet, first, last)["versions"][0]["partitions"]
+    assert [partition["name"] for partition in partitions] == expected_names
+
+
+def test_bound_on_names_with_two_readings_is_refused(fleet):
+    for seed, name in enumerate(["1.1", "1.9", "1.10"]):
+        fleet.ingest_rows(fleet.A, make_rows(ROWS_PER_PARTITION, seed), partition=name)
+    with pytest.raises(coreset.InvalidArgumentError, match=r"partition=1\.10 is within --first-partition"):
+        run_range(fleet, "1.9", None)

@@ -52,9 +52,10 @@ proto::JobSpecification make_specification(const ClusterConfig& config, const Da
   if (!parameters.first_partition().empty()) validate_name("first_partition", parameters.first_partition());
   if (!parameters.last_partition().empty()) {
     validate_name("last_partition", parameters.last_partition());
-    check_argument(std::is_lteq(compare_partition_values(parameters.first_partition(), parameters.last_partition())),
-                   "first_partition={} follows last_partition={}; numbers in names are compared by value",
-                   parameters.first_partition(), parameters.last_partition());
+    check_argument(
+        is_partition_in_range(parameters.last_partition(), parameters.first_partition(), parameters.last_partition()),
+        "first_partition={} follows last_partition={}; numbers in names are compared by value",
+        parameters.first_partition(), parameters.last_partition());
   }
   const std::set<std::string> excluded_sites(parameters.excluded_sites().begin(), parameters.excluded_sites().end());
   parameters.mutable_excluded_sites()->Assign(excluded_sites.begin(), excluded_sites.end());

@@ -70,6 +70,9 @@ void check_files_distinct(const DatasetCatalog& catalog, const proto::VersionLis
 std::vector<const PartitionState*> select_partitions(const SiteState& site, std::string_view first,
                                                      std::string_view last) {
   std::vector<const PartitionState*> partitions = site.list_current_partitions();
+  check_range_is_unambiguous(
+      std::vector<std::string_view>(std::from_range, partitions | std::views::transform(&PartitionState::get_name)),
+      first, last);
   std::erase_if(partitions, [&](const PartitionState* partition) {
     return !is_partition_in_range(partition->get_name(), first, last);
   });
