@@ -57,9 +57,9 @@ std::vector<std::uint32_t> find_equal_rows(Float64MatrixView rows, Float64Matrix
   std::map<std::span<const double>, std::uint32_t, decltype(is_less)> indexes;
   for (std::uint32_t index = 0; index < others.row_count; ++index) indexes.emplace(others.get_row(index), index);
   std::vector<std::uint32_t> result(rows.row_count, kNoCenter);
-  for (std::size_t row = 0; row < rows.row_count; ++row) {
+  run_parallel(rows.row_count, [&](std::size_t row) {
     if (const auto entry = indexes.find(rows.get_row(row)); entry != indexes.end()) result[row] = entry->second;
-  }
+  });
   return result;
 }
 
