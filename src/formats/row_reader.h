@@ -85,6 +85,8 @@ class RowReader {
   [[nodiscard]] virtual std::vector<std::string> get_feature_names() const { return {}; }
   // The name of the list or Spark vector column that holds the rows, or empty if there is none.
   [[nodiscard]] virtual std::string get_vector_column_name() const { return {}; }
+  // The logical shape of that column's tensors and any names of their dimensions; see base/tensor_layout.h.
+  [[nodiscard]] virtual std::string get_tensor_layout() const { return {}; }
 
   // Replaces `batch` with at least one row, about 256 KiB in all, and reuses its memory. Returns false at the end.
   virtual bool read_batch(RowBatch& batch) = 0;

@@ -96,11 +96,19 @@ void check_files_are_outside_tables(std::span<const fs::path> files) {
   }
 }
 
+fs::path get_directory_columns(const fs::path& file) {
+  fs::path columns;
+  for (const fs::path& name : file.parent_path()) {
+    if (name.native().contains('=')) columns /= name;
+  }
+  return columns;
+}
+
 void check_parts_are_complete(std::span<const fs::path> files) {
   // Names such as week_1_of_52 and top_10_of_2030 count no shards. A hash of the contents may follow the count.
   static const std::regex kShardPattern(
       R"((.*(?:part|shard|chunk)\D?|(?:.*\D)?(?=\d+.of.0))(\d{1,9})[-_]of[-_](\d{1,9})(?:-[0-9a-f]{16})?(\D.*))");
-  using Series = std::pair<std::string, std::size_t>;  // The rest of the name, and the shard count.
+  using Series = std::pair<fs::path, std::size_t>;  // The directory columns and the rest of the name; the count.
   std::map<Series, std::multimap<std::size_t, fs::path>> shards;
   std::map<fs::path, std::pair<std::size_t, std::set<std::size_t>>>
       writes;  // By directory and name: count and indexes.
@@ -112,13 +120,14 @@ void check_parts_are_complete(std::span<const fs::path> files) {
     const std::string name = path.filename();
     std::smatch match;
     if (!name.contains("of") || !std::regex_match(name, match, kShardPattern)) continue;
-    const Series series(match.str(1) + '*' + match.str(4), std::stoul(match.str(3)));
+    const std::string pattern = match.str(1) + '*' + match.str(4);
+    const Series series(get_directory_columns(path) / pattern, std::stoul(match.str(3)));
     const std::size_t index = shards[series].emplace(std::stoul(match.str(2)), path)->first;
-    auto& [count, indexes] = writes[path.parent_path() / series.first];
+    auto& [count, indexes] = writes[path.parent_path() / pattern];
     if (indexes.empty()) count = series.second;
     check_argument(count == series.second && indexes.insert(index).second,
                    "cannot read path={}: the files {} beside it are shards of different writes; remove the stale ones",
-                   path.string(), series.first);
+                   path.string(), pattern);
   }
   for (const auto& [series, paths] : shards) {
     const std::size_t index_count = std::set(std::from_range, paths | std::views::keys).size();

@@ -12,7 +12,11 @@ void check_directory_is_not_table(const std::filesystem::path& directory);
 // Refuses a Parquet file that lies in such a table. The files must exist.
 void check_files_are_outside_tables(std::span<const std::filesystem::path> files);
 
-// Refuses cache files, and shards such as t-00001-of-00002 unless they are all of one write, in any directories.
+// Returns the KEY=VALUE directories of `file`.
+[[nodiscard]] std::filesystem::path get_directory_columns(const std::filesystem::path& file);
+
+// Refuses cache files, and shards such as t-00001-of-00002 unless they are all of one write. That may span
+// directories, such as sites, but not the values of a KEY=VALUE directory.
 void check_parts_are_complete(std::span<const std::filesystem::path> files);
 
 }  // namespace coreset

@@ -30,6 +30,46 @@ def make_tensor_table(tensors, permutation):
     return pa.table({"image": pa.ExtensionArray.from_storage(tensor_type, lists)})
 
 
+@pytest.mark.parametrize("storage", ["memory", "parquet", "arrow"])
+def test_bool8_is_a_feature_of_zeros_and_ones(tmp_path, storage):
+    flags = pa.ExtensionArray.from_storage(pa.bool8(), pa.array([0, 1, -1, 7], pa.int8()))
+    model = coreset.CoresetKMeans(1, thread_count=2).fit(store_table(pa.table({"is_member": flags}), tmp_path, storage))
+    assert model.cluster_centers_.tolist() == [[0.75]]
+
+
+@pytest.mark.parametrize("column_type", [pa.uint64(), pa.decimal128(22, 2)])
+def test_text_of_wide_ids_casts_back_exactly(tmp_path, column_type):
+    ids = pa.array([0, 2**63, 2**64 - 1], pa.uint64()).cast(column_type)
+    path = store_table(pa.table({"user": ids, "x": [1.0, 2.0, 3.0]}), tmp_path, "parquet")
+    model = coreset.CoresetKMeans(1, thread_count=2).fit(path, id_column="user")
+    assert pa.array(model.ids_).cast(column_type) == ids
+
+
+def write_tensors(path, shape, names=None):
+    tensor_type = pa.fixed_shape_tensor(pa.float64(), shape, dim_names=names)
+    lists = pa.FixedSizeListArray.from_arrays(np.random.default_rng(len(path.name)).normal(size=80), 4)
+    pq.write_table(pa.table({"image": pa.ExtensionArray.from_storage(tensor_type, lists)}), path)
+    return path
+
+
+@pytest.mark.parametrize(("shape", "names"), [([2, 2], ["W", "H"]), ([4, 1], None)])
+def test_tensors_of_another_layout_are_refused(fleet, tmp_path, shape, names):
+    (directory := tmp_path / "rows").mkdir()
+    for index, layout in enumerate([([4], None), ([2, 2], None), ([2, 2], ["H", "W"]), ([2, 2], None)]):
+        path = write_tensors(directory / f"{'a' * (index + 1)}.parquet", *layout)
+        fleet.ingest_rows(fleet.A, path, partition=str(index))
+    model = coreset.CoresetKMeans(1, thread_count=2).fit(directory)
+    path = write_tensors(directory / "other.parquet", shape, names)
+    for read_rows in (
+        lambda: fleet.ingest_rows(fleet.A, path, partition="other"),
+        lambda: fleet.ingest_rows(fleet.B, path),
+        lambda: coreset.CoresetKMeans(1, thread_count=2).fit(directory),
+        lambda: model.predict(directory),
+    ):
+        with pytest.raises((coreset.InvalidArgumentError, coreset.ConflictError), match="the tensors have shape="):
+            read_rows()
+
+
 def test_permutation_that_differs_from_its_inverse_is_refused():
     with pytest.raises(coreset.InvalidArgumentError, match="ascontiguousarray"):
         coreset.CoresetKMeans(1).fit(make_tensor_table(np.ones((5, 2, 3, 4), np.float32), [2, 0, 1]))
@@ -96,7 +136,7 @@ def test_model_takes_columns_of_one_name_in_their_order(rows, tmp_path, names):
 
 
 @pytest.mark.parametrize("storage", ["memory", "parquet", "csv"])
-@pytest.mark.parametrize("label", ["Total", "sum", "All"])
+@pytest.mark.parametrize("label", ["Total", "sum", "All", "Average", "Subtotal", "Summe", "GESAMT"])
 def test_last_row_with_the_label_of_sums_is_refused(tmp_path, storage, label):
     frame = pd.DataFrame({"x": [1.0, 2.0, 3.0], "y": [2.0, 4.0, 6.0]}, index=["east", "west", label])
     frame.to_csv(source := tmp_path / "rows.csv")

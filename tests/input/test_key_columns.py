@@ -35,7 +35,20 @@ def test_key_name_is_refused_whatever_its_values(name):
         coreset.CoresetKMeans(4).fit(make_frame(100).assign(**{name: 7}))
 
 
-@pytest.mark.parametrize("name", ["hockey", "whiskey", "android", "visit_number", "smoker_no", "amount_paid"])
+@pytest.mark.parametrize("name", ["uid", "S.No", "Sr. No.", "sl_no", "No.", "#", "rn", "serial", "...1", "_c0"])
+def test_name_of_row_numbers_is_refused(name):
+    with pytest.raises(coreset.InvalidArgumentError, match="--feature-columns"):
+        coreset.CoresetKMeans(4).fit(make_frame(100).assign(**{name: range(100)}))
+
+
+def test_columns_that_all_have_generated_names_are_features():
+    frame = make_frame(100).set_axis(["_c0", "_c1"], axis=1)
+    assert list(coreset.CoresetKMeans(4).fit(frame).feature_names_in_) == ["_c0", "_c1"]
+
+
+@pytest.mark.parametrize(
+    "name", ["n", "no", "snow", "hockey", "whiskey", "android", "visit_number", "smoker_no", "amount_paid"]
+)
 def test_counts_whose_name_ends_like_a_key_are_features(name):
     frame = make_frame(1000).rename(columns={"visits": name})
     assert list(coreset.CoresetKMeans(4).fit(frame).feature_names_in_) == [name, "spend"]

@@ -49,6 +49,15 @@ def test_summary_must_list_the_files_of_its_directory(fleet, tmp_path, names):
         count_rows(directory)
 
 
+@pytest.mark.parametrize("day", ["day=1", "2030/1"])
+def test_summary_applies_to_a_subdirectory_that_it_lists(fleet, tmp_path, day):
+    write_summarized_parts(table := tmp_path / "rows", [f"{day}/0.parquet", f"{day}0/0.parquet"])
+    write_parts(table, [f"{day}0/stale.parquet", "later/0.parquet"])
+    assert count_rows(table / day) == count_rows(table / "later") == 100
+    with pytest.raises(coreset.InvalidArgumentError, match=r"_metadata does not list path=.*stale"):
+        fleet.ingest_rows(fleet.A, table / f"{day}0", id_column="name")
+
+
 @pytest.mark.parametrize(
     ("names", "message"),
     [
@@ -57,6 +66,7 @@ def test_summary_must_list_the_files_of_its_directory(fleet, tmp_path, names):
         (["t-00000-of-00003.parquet", "t-00002-of-00003.parquet"], "shard_count=3, but file_count=2"),
         (["part_1_of_3.parquet", "part_2_of_3.parquet"], "shard_count=3, but file_count=2"),
         (["a/t-000-of-002.parquet", "a/t-001-of-002.parquet", "b/t-000-of-002.parquet"], "missing shards"),
+        (["day=0/t-00000-of-00002.parquet", "day=1/t-00001-of-00002.parquet"], "missing shards"),
         (["shop-train.arrow", "cache-0123456789abcdef.arrow"], "cache-0123456789abcdef.arrow: it is a Hugging Face"),
     ],
 )
@@ -72,6 +82,7 @@ def test_stale_or_missing_shards_are_refused_unless_the_files_are_named(tmp_path
     [
         ["train-00000-of-00002.parquet", "train-00001-of-00002.parquet", "test-00000-of-00001.parquet"],
         ["east/a/t-00000-of-00002.parquet", "west/b/t-00001-of-00002.parquet"],
+        ["day=0/east/t-00000-of-00002.parquet", "day=0/west/t-00001-of-00002.parquet"],
         ["week_1_of_52.parquet", "top_10_of_2030.parquet"],
     ],
 )

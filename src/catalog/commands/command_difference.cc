@@ -7,6 +7,7 @@
 #include <map>
 #include <unordered_set>
 
+#include "base/tensor_layout.h"
 #include "catalog/state/partition_contents.h"
 
 namespace coreset {
@@ -70,6 +71,7 @@ void copy_column_names(const proto::DatasetSchema& source, proto::DatasetSchema&
   *target.mutable_feature_names() = source.feature_names();
   target.set_feature_name_checksum(source.feature_name_checksum());
   target.set_vector_column(source.vector_column());
+  target.set_tensor_layout(source.tensor_layout());
 }
 
 void merge_command_schema(const CommandInput& input, CommandDifference& difference) {
@@ -98,6 +100,7 @@ void merge_command_schema(const CommandInput& input, CommandDifference& differen
   check_argument(mismatch.empty(), "cannot ingest into dataset={:?}: {} as in the other rows of site={}",
                  input.context.dataset, mismatch, input.context.site);
   if (schema.vector_column().empty()) schema.set_vector_column(added.vector_column());
+  schema.set_tensor_layout(merge_tensor_layouts(schema.tensor_layout(), added.tensor_layout()));
   if (schema.feature_name_checksum() == 0) {
     *schema.mutable_feature_names() = added.feature_names();
     schema.set_feature_name_checksum(added.feature_name_checksum());
@@ -151,7 +154,7 @@ std::string describe_schema_mismatch(const proto::DatasetSchema& schema, const p
     return fmt::format("--weight-column gives has_weights={}, expected {}", schema.has_weights(),
                        expected.has_weights());
   }
-  return {};
+  return describe_tensor_mismatch(schema.tensor_layout(), expected.tensor_layout());
 }
 
 CommandDifference compute_difference(const CommandInput& input) {

@@ -2,6 +2,7 @@
 #include <memory>
 
 #include "base/parallel.h"
+#include "base/tensor_layout.h"
 #include "cli/coreset/commands.h"
 #include "cli/coreset/fetch.h"
 #include "cli/coreset/interrupt.h"
@@ -79,6 +80,10 @@ class FileLabeler {
  private:
   // A model without names takes the columns by position.
   void check_same_columns(const RowReader& reader, const std::filesystem::path& path) {
+    const std::string mismatch = describe_tensor_mismatch(reader.get_tensor_layout(), tensor_layout_);
+    check_argument(mismatch.empty(), "cannot label {}: {} as in an earlier file; transpose them", path.string(),
+                   mismatch);
+    tensor_layout_ = merge_tensor_layouts(tensor_layout_, reader.get_tensor_layout());
     std::vector<std::string> names = reader.get_feature_names();
     if (!reader.get_vector_column_name().empty()) names = {reader.get_vector_column_name()};
     if (!reader_options_.default_feature_columns.empty() || names.empty()) return;
@@ -126,6 +131,7 @@ class FileLabeler {
   ReaderOptions reader_options_;
   std::optional<AssignmentWriter> writer_;
   IdType id_type_ = IdType::kNone;
+  std::string tensor_layout_;
   std::vector<std::string> column_names_;  // Of the first file that has names.
   std::map<std::string, std::uint64_t> site_row_counts_;
   std::uint64_t row_count_ = 0;

@@ -7,12 +7,14 @@
 #include <fstream>
 #include <iterator>
 #include <map>
+#include <ranges>
 #include <set>
 #include <string>
 
 #include "base/error.h"
 #include "formats/arrow/open_row_reader.h"
 #include "formats/input_listing.h"
+#include "formats/stale_files.h"
 
 namespace coreset {
 namespace {
@@ -22,31 +24,42 @@ namespace fs = std::filesystem;
 // Returns null if `path` is no Parquet file.
 std::shared_ptr<parquet::FileMetaData> read_footer(const fs::path& path) {
   try {
-    return fs::is_regular_file(path) ? parquet::ParquetFileReader::OpenFile(path)->metadata() : nullptr;
+    std::error_code ignored;
+    return fs::is_regular_file(path, ignored) ? parquet::ParquetFileReader::OpenFile(path)->metadata() : nullptr;
   } catch (const parquet::ParquetException&) {
     return nullptr;
   }
 }
 
-void check_summary(const fs::path& directory) {
+// Returns the files that the _metadata of `directory` lists.
+std::set<fs::path> read_summary(const fs::path& directory) {
   const auto summary = read_footer(directory / "_metadata");
+  std::set<fs::path> files;
+  for (int index = 0; summary && summary->num_columns() > 0 && index < summary->num_row_groups(); ++index) {
+    const fs::path path = summary->RowGroup(index)->ColumnChunk(0)->file_path();
+    if (path.empty() || path.is_absolute()) return {};  // It does not describe this directory.
+    files.insert((directory / path).lexically_normal());
+  }
+  return files;
+}
+
+// Compares `directory` with `listed_files`, the summary of `root`, unless that lists no file in it. Both are canonical.
+void check_summary(const fs::path& root, const std::set<fs::path>& listed_files, const fs::path& directory) {
   const auto check_agreement = [&](bool agrees, std::string_view difference, const fs::path& path) {
     check_argument(agrees,
                    "cannot read directory={}: its _metadata {} path={}, so the files are not those of one complete "
                    "write; write the directory again, or remove _metadata if that is stale",
-                   directory.string(), difference, path.string());
+                   root.string(), difference, path.string());
   };
-  std::set<fs::path> listed_files;
-  for (int index = 0; summary && summary->num_columns() > 0 && index < summary->num_row_groups(); ++index) {
-    const fs::path path = summary->RowGroup(index)->ColumnChunk(0)->file_path();
-    if (path.empty() || path.is_absolute()) return;  // It does not describe this directory.
-    check_agreement(fs::exists(directory / path), "lists the missing", directory / path);
-    listed_files.insert((directory / path).lexically_normal());
-  }
-  if (listed_files.empty()) return;
+  auto expected_files = std::ranges::subrange(listed_files.lower_bound(directory), listed_files.end()) |
+                        std::views::take_while([&](const fs::path& path) {
+                          return std::ranges::mismatch(directory, path).in1 == directory.end();
+                        });
+  if (expected_files.begin() == expected_files.end()) return;
+  for (const fs::path& path : expected_files) check_agreement(fs::exists(path), "lists the missing", path);
   for (const fs::path& path : list_input_files({&directory, 1})) {
     // A summary lists row groups, so it omits a file without rows.
-    const auto footer = listed_files.contains(path.lexically_normal()) ? nullptr : read_footer(path);
+    const auto footer = listed_files.contains(path) ? nullptr : read_footer(path);
     check_agreement(!footer || footer->num_rows() == 0, "does not list", path);
   }
 }
@@ -63,6 +76,16 @@ struct ContentOrder {
 }  // namespace
 
 void check_parquet_summaries(std::span<const fs::path> paths) {
+  std::map<fs::path, std::set<fs::path>> summaries;
+  for (const fs::path& path : paths) {
+    if (std::error_code ignored; !fs::is_directory(path, ignored)) continue;
+    const fs::path directory = fs::canonical(path);
+    for (fs::path root = directory; root.has_relative_path();) {
+      root = root.parent_path();
+      if (!summaries.contains(root)) summaries[root] = read_summary(root);
+      check_summary(root, summaries[root], directory);
+    }
+  }
   std::set<fs::path> visited_paths;
   for (std::vector pending(std::from_range, paths); !pending.empty();) {
     const fs::path path = std::move(pending.back());
@@ -70,7 +93,8 @@ void check_parquet_summaries(std::span<const fs::path> paths) {
     if (std::error_code ignored; !fs::is_directory(path, ignored) || !visited_paths.insert(fs::canonical(path)).second)
       continue;
     pending.append_range(list_input_directory(path).directories);
-    check_summary(path);
+    const fs::path directory = fs::canonical(path);
+    check_summary(directory, read_summary(directory), directory);
   }
 }
 
@@ -78,12 +102,8 @@ void check_files_are_no_copies(std::span<const fs::path> files, const ReaderOpti
   if (options.id_column.empty()) return;
   std::map<std::pair<fs::path, std::uintmax_t>, std::set<fs::path, ContentOrder>> groups;  // By columns and size.
   for (const fs::path& path : files) {
-    fs::path directory_columns;
-    for (const fs::path& name : path.parent_path()) {
-      if (name.native().contains('=')) directory_columns /= name;
-    }
     std::error_code ignored;
-    const auto [original, is_new] = groups[{directory_columns, fs::file_size(path, ignored)}].insert(path);
+    const auto [original, is_new] = groups[{get_directory_columns(path), fs::file_size(path, ignored)}].insert(path);
     RowBatch batch;
     check_argument(is_new || !open_row_reader(path, options)->read_batch(batch),
                    "cannot read path={}: it has the same bytes as path={}, so each ID would count twice; remove one",

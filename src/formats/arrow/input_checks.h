@@ -8,7 +8,8 @@
 
 namespace coreset {
 
-// Refuses a directory at or below one of `paths` whose Parquet summary, _metadata, lists other files than it has.
+// Refuses a directory at or below one of `paths` that has other files than a Parquet summary, _metadata, lists for it.
+// The summary may also lie above `paths`.
 void check_parquet_summaries(std::span<const std::filesystem::path> paths);
 
 // Refuses two files of the same bytes whose rows have IDs, unless their KEY=VALUE directories differ.

@@ -62,7 +62,7 @@ class ParquetReader final : public RecordBatchReader {
   }
 
   [[nodiscard]] std::optional<std::vector<std::uint64_t>> get_row_group_sizes() const override {
-    if (is_tensor_permuted()) return std::nullopt;  // So that an ingest copies the rows in their logical order.
+    if (has_converted_features()) return std::nullopt;  // So that an ingest copies the converted rows.
     std::vector<std::uint64_t> sizes(group_offsets_.size() - 1);
     for (std::size_t group = 0; group < sizes.size(); ++group)
       sizes[group] = group_offsets_[group + 1] - group_offsets_[group];
@@ -96,7 +96,7 @@ class ParquetReader final : public RecordBatchReader {
   };
 
   void find_value_columns() {
-    if (has_vector_column() ? is_tensor_permuted() : get_file_features().size() != get_dimension()) return;
+    if (has_converted_features() || (!has_vector_column() && get_file_features().size() != get_dimension())) return;
     std::vector<ValueColumn> columns;
     for (const Feature& feature : get_file_features()) {
       const parquet::arrow::SchemaField* field = &file_->manifest().schema_fields[feature.column_index];

@@ -100,7 +100,8 @@ std::string_view find_metadata(const ArrowSchema& schema, std::string_view key) 
 // Searches the field and its children. Ray's tensors are stored in row-major order.
 std::string_view find_unknown_extension(const ArrowSchema& field) {
   const std::string_view name = find_metadata(field, "ARROW:extension:name");
-  if (!name.empty() && name != kTensorExtension && !name.starts_with("ray.data.arrow_tensor")) return name;
+  if (!name.empty() && name != kTensorExtension && !is_arrow_bool8(field) && !name.starts_with("ray.data.arrow_tensor"))
+    return name;
   return field.n_children == 1 ? find_unknown_extension(*field.children[0]) : std::string_view();
 }
 
@@ -180,6 +181,25 @@ std::optional<std::vector<std::size_t>> list_tensor_coordinates(const ArrowSchem
   return coordinates;
 }
 
+std::string describe_tensor_layout(const ArrowSchema& field) {
+  if (find_metadata(field, "ARROW:extension:name") != kTensorExtension) return {};
+  auto metadata = nlohmann::json::parse(find_metadata(field, "ARROW:extension:metadata"));
+  const std::size_t rank = metadata["shape"].size();
+  const nlohmann::json permutation = metadata["permutation"];
+  std::string layout;
+  for (const char* key : {"shape", "dim_names"}) {
+    const nlohmann::json& stored = metadata[key];
+    if (rank < 2 || !stored.is_array() || stored.size() != rank) break;
+    nlohmann::json logical = stored;
+    for (std::size_t axis = 0; permutation.size() == rank && axis < rank; ++axis)
+      logical[axis] = stored[std::min(permutation[axis].get<std::size_t>(), rank - 1)];
+    layout += fmt::format("{}{}={}", layout.empty() ? "" : " ", key, logical.dump());
+  }
+  return layout;
+}
+
+bool is_arrow_bool8(const ArrowSchema& field) { return find_metadata(field, "ARROW:extension:name") == "arrow.bool8"; }
+
 bool is_arrow_string(const ArrowSchema& field) {
   return has_scalar_format(field, "uU") || get_value_format(field) == "vu";
 }
@@ -199,7 +219,8 @@ bool ArrowColumn::is_null(std::size_t index) const {
 double ArrowColumn::get_number(std::size_t index) const {
   if (field_->dictionary != nullptr) return get_dictionary_entry(index).get_number(0);
   double number = 0;
-  if (visit_primitive_values([&](const auto* values) { number = static_cast<double>(values[index]); })) return number;
+  if (visit_primitive_values([&](const auto* values) { number = static_cast<double>(values[index]); }))
+    return is_bool8_ && number != 0 ? 1 : number;
   if (field_->format[0] == 'b') return get_bit(1, index) ? 1 : 0;
   const Decimal decimal = read_decimal(field_->format, get_buffer<std::uint8_t>(1), offset_ + index);
   return static_cast<double>(decimal.unscaled_value.convert_to<long double>() / std::pow(10.0L, decimal.scale));

@@ -36,7 +36,12 @@ std::vector<ColumnDescription> describe_arrow_columns(const ArrowSchema& schema)
 // if the field has no permuted tensors, and unset if their metadata is invalid or ambiguous.
 std::optional<std::vector<std::size_t>> list_tensor_coordinates(const ArrowSchema& field);
 
+// Returns RowReader::get_tensor_layout() for a field that list_tensor_coordinates accepts.
+std::string describe_tensor_layout(const ArrowSchema& field);
+
 bool is_arrow_string(const ArrowSchema& field);
+// Whether the field holds booleans as bytes, of which all but 0 are true.
+bool is_arrow_bool8(const ArrowSchema& field);
 
 // Returns kNone if a column of this type cannot hold IDs.
 IdType find_arrow_id_type(const ArrowSchema& field);
@@ -46,7 +51,10 @@ class ArrowColumn {
  public:
   // Skips the first `offset` values of `array`.
   ArrowColumn(const ArrowSchema& field, const ArrowArray& array, std::size_t offset)
-      : field_(&field), array_(&array), offset_(offset + static_cast<std::size_t>(array.offset)) {}
+      : field_(&field),
+        array_(&array),
+        offset_(offset + static_cast<std::size_t>(array.offset)),
+        is_bool8_(field.format[0] == 'c' && is_arrow_bool8(field)) {}
 
   [[nodiscard]] bool may_have_nulls() const { return array_->null_count != 0 || field_->dictionary != nullptr; }
   [[nodiscard]] bool is_null(std::size_t index) const;
@@ -56,7 +64,7 @@ class ArrowColumn {
   template <typename Visitor>
   void visit_numbers(std::size_t first_index, std::size_t count, const Visitor& visitor) const {
     const auto visit_range = [&](const auto* values) { visitor(std::span(values + first_index, count)); };
-    if (field_->dictionary == nullptr && visit_primitive_values(visit_range)) return;
+    if (field_->dictionary == nullptr && !is_bool8_ && visit_primitive_values(visit_range)) return;
     std::vector<double> values(count);
     for (std::size_t index = 0; index < count; ++index) {
       if (!is_null(first_index + index)) values[index] = get_number(first_index + index);
@@ -103,6 +111,7 @@ class ArrowColumn {
   const ArrowSchema* field_;
   const ArrowArray* array_;
   std::size_t offset_;
+  bool is_bool8_;
 };
 
 }  // namespace coreset

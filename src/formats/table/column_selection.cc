@@ -23,15 +23,19 @@ bool matches_pattern(const std::string& name, const char* pattern, int flags = F
 
 // Endings such as "id" and "number" also end "android" and "visit_number", so they count only after a kind of record.
 bool is_key_name(const std::string& name) {
-  return matches_pattern(name,
-                         "@(id|ids|idx|index|key|pk|row|rownum|level_0|sku|label|labels|target|class|cluster|"
-                         "unnamed: *|__index_level_*|*_ids|id[ _]+([a-z])|"
-                         "?(*[-_. ])@(id|uuid|guid)?(_x|_y|_left|_right|.+([0-9]))|"
-                         "?(*[-_. ])@(account|card|client|cust|customer|device|employee|invoice|item|member|order|"
-                         "patient|phone|product|record|row|serial|session|shop|shopper|store|transaction|user|visitor)"
-                         "?([-_. ])@(id|idx|key|sku|no|nr|number|#))") ||
+  return matches_pattern(
+             name,
+             "@(id|ids|idx|index|key|pk|row|rownum|level_0|sku|label|labels|target|class|cluster|"
+             "uid|rn|serial|#|no.|s?([lr])?(.)?([-_ ])no?(.)|unnamed: *|__index_level_*|*_ids|id[ _]+([a-z])|"
+             "?(*[-_. ])@(id|uuid|guid)?(_x|_y|_left|_right|.+([0-9]))|"
+             "?(*[-_. ])@(account|card|client|cust|customer|device|employee|invoice|item|member|order|"
+             "patient|phone|product|record|row|serial|session|shop|shopper|store|transaction|user|visitor)"
+             "?([-_. ])@(id|idx|key|sku|no|nr|number|#))") ||
          matches_pattern(name, "@(*Id|*[a-z]ID)", 0);
 }
+
+// Spark and readr give these names to a column that has none.
+bool is_generated_name(const std::string& name) { return matches_pattern(name, "@(_c|...)+([0-9])"); }
 
 bool is_vector_name(const std::string& name) {
   return matches_pattern(name, "@(*@(embed|vector|feature)*|?(*_)@(emb|vec)?(_*))");
@@ -40,7 +44,12 @@ bool is_vector_name(const std::string& name) {
 class ColumnSelector {
  public:
   ColumnSelector(const std::vector<ColumnDescription>& columns, const std::filesystem::path& path)
-      : columns_(columns), path_(path.string()), has_role_(columns.size()) {
+      : columns_(columns),
+        path_(path.string()),
+        has_role_(columns.size()),
+        has_given_name_(std::ranges::any_of(columns, [](const ColumnDescription& column) {
+          return !column.directory_value && !is_generated_name(column.name);
+        })) {
     for (std::size_t index = 0; index < columns.size(); ++index) indexes_.emplace(columns[index].name, index);
   }
 
@@ -107,7 +116,8 @@ class ColumnSelector {
   void check_is_plain_feature(std::size_t index) const {
     const ColumnDescription& column = columns_[index];
     // Beside other columns, an empty name is either a level of a pandas index or an omission.
-    check_argument(!column.name.empty() || column.kind != ColumnKind::kNumber || columns_.size() == 1,
+    const bool is_unnamed = column.name.empty() || (is_generated_name(column.name) && has_given_name_);
+    check_argument(!is_unnamed || column.kind != ColumnKind::kNumber || columns_.size() == 1,
                    "cannot read {}: the column at index={} has no name, so it may be a level of a pandas index; list "
                    "the features in --feature-columns, or pass --feature-columns '*' if it is one of them",
                    path_, index);
@@ -157,6 +167,7 @@ class ColumnSelector {
   const std::vector<ColumnDescription>& columns_;
   std::string path_;
   std::vector<bool> has_role_;
+  bool has_given_name_;
   std::multimap<std::string_view, std::size_t> indexes_;
 };
 

@@ -92,6 +92,7 @@ std::vector<std::size_t> RecordBatchReader::select_fields(ArrowSchema& schema, b
           get_vector_column_name());
     }
     tensor_coordinates_ = *coordinates;
+    tensor_layout_ = describe_tensor_layout(*fields[field_indexes.front()]);
   }
   for (std::size_t index = 0; index < fields.size() && !has_vector_column() && !get_options().is_ingested; ++index) {
     const bool is_id = index == get_selection().id_index;
@@ -147,6 +148,13 @@ void RecordBatchReader::check_vector_has_no_competitors() const {
       "column {0:?} with dimension={1} and the {2} numeric columns such as {3:?} could both hold the features; pass "
       "--feature-columns {0:?} or --ignore-columns {0:?}",
       get_vector_column_name(), get_dimension(), indexes.size(), schema_->children[indexes.front()]->name);
+}
+
+bool RecordBatchReader::has_converted_features() const {
+  return is_tensor_permuted() || std::ranges::any_of(get_file_features(), [&](const Feature& feature) {
+           const ArrowSchema& field = *schema_->children[feature.column_index];
+           return is_arrow_bool8(field.n_children == 1 ? *field.children[0] : field);
+         });
 }
 
 bool RecordBatchReader::has_rows() {

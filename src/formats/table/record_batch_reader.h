@@ -13,6 +13,7 @@ namespace coreset {
 class RecordBatchReader : public TableReader {
  public:
   [[nodiscard]] IdType get_id_type() const final { return id_type_; }
+  [[nodiscard]] std::string get_tensor_layout() const final { return tensor_layout_; }
 
  protected:
   struct Records {
@@ -28,6 +29,8 @@ class RecordBatchReader : public TableReader {
   void find_dimension();
 
   [[nodiscard]] bool is_tensor_permuted() const { return !tensor_coordinates_.empty(); }
+  // Whether decoding reorders or changes the stored numbers of a feature.
+  [[nodiscard]] bool has_converted_features() const;
 
   // Called before any field is selected. By default, loads record batches until one has rows.
   virtual bool has_rows();
@@ -51,6 +54,7 @@ class RecordBatchReader : public TableReader {
   std::unique_ptr<ArrowOwner<ArrowSchema>> schema_;
   std::vector<std::size_t> child_indexes_;  // By field index: the index among the columns of a record batch.
   IdType id_type_ = IdType::kNone;
+  std::string tensor_layout_;
   std::vector<std::size_t> tensor_coordinates_;     // By stored index. Empty unless a tensor's dimensions are permuted.
   std::map<std::size_t, std::string> last_labels_;  // Of the last decoded row, by the index of a text field.
   std::deque<Records> loaded_records_;              // Consecutive. Only the constructor loads more than one.

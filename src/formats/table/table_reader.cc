@@ -112,9 +112,13 @@ void TableReader::check_id_encoding(std::size_t batch_row_index, std::string_vie
 
 void TableReader::check_is_no_total_label(std::string_view label, bool is_row_name) const {
   constexpr std::array kLabels = {"total", "totals", "total:", "grand total", "sum"};
-  // pandas names its margins and aggregates so. In other columns these are ordinary values.
-  const bool is_pandas_label = is_row_name && (label == "All" || label == "mean");
-  if (!is_pandas_label && !std::ranges::contains(kLabels, boost::algorithm::to_lower_copy(std::string(label)))) return;
+  // In other columns these are ordinary values, such as a rating. pandas names its margins "All".
+  constexpr std::array kRowNames = {
+      "average", "avg",           "mean",          "median", "subtotal", "summe", "gesamt", "gesamtergebnis",
+      "somme",   "total général", "total general", "totale", "totaal",   "合计",  "总计",   "合計"};
+  const std::string text = boost::algorithm::to_lower_copy(std::string(label));
+  const bool is_summary_name = is_row_name && (label == "All" || std::ranges::contains(kRowNames, text));
+  if (!is_summary_name && !std::ranges::contains(kLabels, text)) return;
   refuse_file("the last row has the label {:?}, so it may hold sums; remove it, or move it up if it is data", label);
 }
 

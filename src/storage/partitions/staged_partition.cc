@@ -11,6 +11,7 @@
 #include "base/error.h"
 #include "base/parallel.h"
 #include "base/partition_digest.h"
+#include "base/tensor_layout.h"
 #include "storage/partitions/extent_scan.h"
 #include "storage/partitions/id_file.h"
 #include "storage/partitions/index_file.h"
@@ -48,6 +49,7 @@ proto::DatasetSchema make_schema(std::string_view name, std::size_t dimension, c
   schema.set_id_type(static_cast<std::uint32_t>(reader->get_id_type()));
   schema.set_has_weights(reader->has_weights());
   schema.set_vector_column(reader->get_vector_column_name());
+  schema.set_tensor_layout(reader->get_tensor_layout());
   for (std::string& feature_name : reader->get_feature_names()) schema.add_feature_names(std::move(feature_name));
   return schema;
 }
@@ -448,6 +450,9 @@ void merge_schema(const proto::DatasetSchema& added, std::string_view input_name
   check_match(added.vector_column().empty() || added.vector_column() == schema.vector_column(),
               fmt::format("the vector column is {:?}, expected {:?}", added.vector_column(), schema.vector_column()),
               "check --feature-columns");
+  const std::string tensor_mismatch = describe_tensor_mismatch(added.tensor_layout(), schema.tensor_layout());
+  check_match(tensor_mismatch.empty(), tensor_mismatch, "transpose them");
+  schema.set_tensor_layout(merge_tensor_layouts(schema.tensor_layout(), added.tensor_layout()));
   if (schema.feature_names().empty()) {
     *schema.mutable_feature_names() = added.feature_names();
     schema.set_feature_name_checksum(compute_feature_name_checksum(schema));
