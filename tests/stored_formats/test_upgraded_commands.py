@@ -143,6 +143,21 @@ def test_retry_and_copy_of_current_rows_add_none(cluster):
         assert count_job_rows(cluster.client, submit_job(cluster.client, dataset)) == 10
 
 
+@pytest.mark.parametrize("options", [{}, {"key": "copy"}])
+def test_copy_of_float64_rows_removes_no_holder(cluster, options):
+    def run_job():
+        job_id = cluster.client.wait_for_job(submit_job(cluster.client, "replaced")["job_id"])["job_id"]
+        return cluster.client.fetch_centers(job_id).tolist()
+
+    expected_centers = run_job()
+    for _ in range(2):
+        ingest_table(cluster, "replaced", 30, REPLICA, partition="2", **options)
+        assert run_job() == expected_centers
+    ingest_table(cluster, "replaced", 20, REPLICA, partition="1")
+    set_node_state(cluster, SITE, "cut")
+    assert run_job() == expected_centers
+
+
 def test_interrupted_ingest_has_no_effect_and_can_be_repeated_with_its_key(cluster):
     assert count_job_rows(cluster.client, submit_job(cluster.client, "interrupted")) == 10
     ingest_table(cluster, "interrupted", 20, partition="1", key="night")
