@@ -204,7 +204,7 @@ def test_restarts_change_no_result(cluster, rows, tmp_path, role):
     expected_labels = export_labels(cluster, expected["job_id"])
 
     # A rerun fails unless its digest is the original's.
-    for original_id, step in ((job_id, "seed"), (expected["job_id"], "assign")):
+    for original_id, step in ((job_id, "sample"), (expected["job_id"], "assign")):
         rerun_id = cluster.run_json("rerun", original_id)["job_id"]
         wait_until(lambda: step in [entry["step"] for entry in cluster.run_json("status", rerun_id)["steps"]])  # noqa: B023
         kill_node(cluster, lambda node: node["role"] == role)

@@ -92,7 +92,7 @@ void SampledPart::select_rows(std::span<const double> part_weights, const Sample
   }
 }
 
-CoresetSample assemble_sample(std::span<const SampledPart> parts, std::size_t dimension, bool should_match_anchors,
+CoresetSample assemble_sample(std::vector<SampledPart> parts, std::size_t dimension, bool should_match_anchors,
                               const UnroundedRowVisitor& visit_row) {
   CoresetSample sample;
   std::vector<double>& weights = sample.rows.weights;
@@ -109,7 +109,8 @@ CoresetSample assemble_sample(std::span<const SampledPart> parts, std::size_t di
   const MutableMatrixView points = sample.rows.points.get_mutable_view();
   std::ranges::copy(anchor_values, points.data + first_anchor_row * dimension);
   run_parallel(parts.size(), [&](std::size_t index) {
-    const SampledPart& sampled = parts[index];
+    // Each part is freed while the matrix grows.
+    const SampledPart sampled = std::move(parts[index]);
     const PartRows& part = *sampled.part;
     const bool is_whole = sampled.row_indexes.size() == part.hashes.size();
     std::vector<QuantizedRows::RowReference> references;

@@ -54,7 +54,7 @@ struct SampledPart {
 // the coreset, and each anchor for which the sample has too few rows follows, with the missing weight. So every sample
 // has every cluster's weight, however small. `visit_row` gets only the rows of `parts`, with their indexes in the
 // result.
-CoresetSample assemble_sample(std::span<const SampledPart> parts, std::size_t dimension, bool should_match_anchors,
+CoresetSample assemble_sample(std::vector<SampledPart> parts, std::size_t dimension, bool should_match_anchors,
                               const UnroundedRowVisitor& visit_row = {});
 
 }  // namespace coreset

@@ -33,7 +33,7 @@ class SampleAssemblyTest : public testing::Test {
     part->hashes.resize(precisions.size());
     SampledPart sampled{&codec, &weights, is_priority, part};
     sampled.select_rows(weights.rescale_weights(part->attributes, is_priority), range);
-    return assemble_sample({&sampled, 1}, 1, range.end_age >= 1);
+    return assemble_sample({sampled}, 1, range.end_age >= 1);
   }
 
   PartCodec codec{make_header()};

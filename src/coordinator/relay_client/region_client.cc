@@ -195,7 +195,7 @@ void RegionClient::handle_blocking_sites(Request& request, const proto::BlockedS
 }
 
 RelayExchange RegionClient::exchange_call(Request& request, proto::RelayCall call, const ByteDemand& demand) {
-  const bool is_bulk = !call.has_prepare() || request.priority == CallPriority::kBulk;
+  const bool is_bulk = !call.has_prepare() || request.priority != CallPriority::kInteractive;
   RelayExchange exchange = channel_.exchange_call(request.relay, request.step, std::move(call), demand, is_bulk);
   relay_outage_.clear_sites();
   if (request.failure_count.exchange(0) > 0) operation_.progress.set_blocking_nodes(region_.name(), request.step, {});
@@ -300,9 +300,9 @@ void RegionClient::prepare_payload(Request& request) {
     std::size_t& relay_log_size = state->relays[request.relay.index].log_size;
     relay_log_size = std::max(relay_log_size, request.log_size);
   };
-  const bool is_bulk = request.priority == CallPriority::kBulk;
-  const std::uint64_t range_bytes =
-      is_bulk ? download_window_.get_first_range_bytes() : download_window_.get_inline_limit();
+  const bool is_bulk = request.priority != CallPriority::kInteractive;
+  const std::uint64_t range_bytes = request.priority == CallPriority::kBulk ? download_window_.get_first_range_bytes()
+                                                                            : download_window_.get_inline_limit();
   const std::uint64_t call_bytes = call.ByteSizeLong();
   // Also after a failure: the entries may have arrived, and asking costs less than sending them again.
   boost::scope::scope_exit assume_delivery(record_log_delivery);

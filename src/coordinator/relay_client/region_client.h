@@ -19,8 +19,9 @@
 
 namespace coreset {
 
-// Which of the concurrent requests to a region gets the link first. Among equals, the earliest does.
-enum class CallPriority : std::uint8_t { kInteractive, kBulk };
+// Which of the concurrent requests to a region gets the link first. Among equals, the earliest does. A kEagerBulk
+// reply is as large in its first round trip as an interactive one, but does not measure the link.
+enum class CallPriority : std::uint8_t { kInteractive, kEagerBulk, kBulk };
 
 // One job's requests to one region: the job's log, transfers in ranges, and retries. Thread-safe.
 class RegionClient {

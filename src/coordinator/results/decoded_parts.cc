@@ -7,8 +7,8 @@ namespace coreset {
 namespace {
 
 // The solver reads about the first third of a large coreset. At d = 256, the limit holds 800,000 rows.
-constexpr double kEndFraction = 0.5;
-constexpr std::size_t kMaxSizeBytes = 224 << 20;
+constexpr double kEndFraction = 0.375;
+constexpr std::ptrdiff_t kMaxSizeBytes = 224 << 20;
 constexpr std::size_t kRowAttributeBytes = 24;
 // Half of a small host's cores, since the job's first steps need the others.
 constexpr std::size_t kPrefetchTaskCount = 4;
@@ -25,6 +25,7 @@ auto get_slot(Slots& slots, const std::string& key) {
 }  // namespace
 
 void DecodedParts::start_prefetch(const SourceJob& source) {
+  state_.lock()->free_bytes = kMaxSizeBytes;
   prefetch_task_ = runtime_.start_task([this, &source] {
     const TaskScope scope({.stop_token = stop_source_.get_token()});
     // The job meets any fault again when it reads the blob itself.
@@ -42,7 +43,7 @@ void DecodedParts::prefetch_parts(BlobReader& blobs) {
   for (const std::string& key : stored.header_keys())
     codecs.push_back(decode_header(key, load_required_blob(blobs, key)));
   run_concurrently(runtime_, stored.parts_size(), kPrefetchTaskCount, [&](std::size_t index) {
-    if (stop_source_.stop_requested() || state_.lock()->size_bytes >= kMaxSizeBytes) return;
+    if (stop_source_.stop_requested() || state_.lock()->free_bytes <= 0) return;
     const proto::CalibratedPart& part = stored.parts(static_cast<int>(index));
     check_stored_fields(part.region_index() < codecs.size(), "parts and header_keys");
     const PartCodec& codec = *codecs[part.region_index()];
@@ -69,8 +70,9 @@ std::shared_ptr<const DecodedPart> DecodedParts::read_part(BlobReader& blobs, co
   part->size.set_size_bytes(encoded.reused_rows().size() + encoded.new_rows().size());
   part->reused_size.set_row_count(encoded.reused_row_count());
   part->reused_size.set_size_bytes(encoded.reused_rows().size());
-  if (const auto state = state_.lock(); is_range_kept(range) && state->size_bytes < kMaxSizeBytes) {
-    state->size_bytes += part->rows.rows.get_size_bytes() + kRowAttributeBytes * part->rows.hashes.size();
+  if (const auto state = state_.lock(); is_range_kept(range) && state->free_bytes > 0) {
+    state->free_bytes -=
+        static_cast<std::ptrdiff_t>(part->rows.rows.get_size_bytes() + kRowAttributeBytes * part->rows.hashes.size());
     *held = part;
   }
   return part;

@@ -20,8 +20,8 @@ struct DecodedPart {
   proto::Reuse reused_size;
 };
 
-// The headers and parts that a running job has decoded, by key. It keeps the parts that samples read, up to a fixed
-// size, so that each row is usually decoded once. No result depends on what it holds. Thread-safe.
+// The headers and parts that a running job has decoded, by key. After start_prefetch, it keeps the parts that samples
+// read, up to a fixed size, so that each row is usually decoded once. No result depends on what it holds. Thread-safe.
 class DecodedParts {
  public:
   explicit DecodedParts(Runtime& runtime) : runtime_(runtime) {}
@@ -35,7 +35,7 @@ class DecodedParts {
   // Throws kDataLoss or kInvalidArgument if it lacks the part, and the blob is missing or damaged.
   [[nodiscard]] std::shared_ptr<const DecodedPart> read_part(BlobReader& blobs, const std::string& key,
                                                              const PartCodec& codec, const PartRange& range);
-  // Ends the prefetch, and frees everything. Not thread-safe.
+  // Ends the prefetch, frees everything, and keeps no further part. Not thread-safe.
   void clear_parts();
 
  private:
@@ -46,7 +46,7 @@ class DecodedParts {
   struct State {
     std::map<std::string, Slot<PartCodec>> codecs;
     std::map<std::string, Slot<DecodedPart>> parts;
-    std::size_t size_bytes = 0;
+    std::ptrdiff_t free_bytes = 0;
   };
 
   void prefetch_parts(BlobReader& blobs);

@@ -102,8 +102,8 @@ class StoredCoresetReader final : public ResultReader {
     // The anchors' weights precede calibration, and the whole coreset has no sampling error for them to correct.
     const bool has_all_slices = range.end_age >= 1;
     CoresetSample sample =
-        assemble_sample(samples, stored_.dimension(), has_all_slices && range.end_fraction - range.first_fraction < 1,
-                        make_calibrator(clusters));
+        assemble_sample(std::move(samples), stored_.dimension(),
+                        has_all_slices && range.end_fraction - range.first_fraction < 1, make_calibrator(clusters));
     Matrix& points = sample.rows.points;
     scale_values(points.get_mutable_view(), 1 / stored_.value_scale());
     if (!has_all_slices) return sample;

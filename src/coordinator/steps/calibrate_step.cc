@@ -5,6 +5,7 @@
 #include <numeric>
 #include <ranges>
 
+#include "base/hash.h"
 #include "base/parallel.h"
 #include "base/task_context.h"
 #include "coordinator/results/stored_calibration.h"
@@ -132,6 +133,8 @@ LabeledCoreset label_coreset(Runtime& runtime, const CoresetTransfer& transfer, 
     run_concurrently(runtime, rows.size(), rows.size(),
                      [&](std::size_t index) { labeler.label_batch(batches[first + index], rows[index]); });
     coreset.moments.add_rows(rows);
+    for (const LabeledRows& batch : rows)
+      coreset.weight_checksum = compute_checksum(batch.rows.weights, coreset.weight_checksum);
   }
   return coreset;
 }

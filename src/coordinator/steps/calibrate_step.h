@@ -12,6 +12,7 @@ namespace coreset {
 
 struct LabeledCoreset {
   SampleMoments moments;
+  std::uint64_t weight_checksum = 0;
   proto::StoredCoreset stored;  // Without its version, units and calibration.
 };
 

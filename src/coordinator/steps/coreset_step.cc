@@ -16,6 +16,8 @@ namespace {
 
 // Per region. A reply of cached rows is small, so this many are needed to hide the round trips.
 constexpr std::size_t kStreamCount = 8;
+// The solver waits for the first batches, so they share the relay and the link with no others.
+constexpr std::size_t kFirstStreamCount = 2;
 // Of the expected row count. The hashes of a much larger coreset would take more bytes than its rows save.
 constexpr double kMaxCachedRowRatio = 4;
 
@@ -167,7 +169,7 @@ void CoresetTransfer::download_totals(std::size_t region) {
   if (!payload) {
     proto::RelayRequest request;
     request.mutable_coreset_totals();
-    payload = download.client.call_relay("coreset", request, download.log_size, CallPriority::kInteractive);
+    payload = download.client.call_relay("coreset", request, download.log_size);
     context.store_blob(key, *payload);
   }
   const auto totals = parse_message<proto::CoresetTotals>(*payload);
@@ -179,6 +181,7 @@ void CoresetTransfer::download_totals(std::size_t region) {
 
 void CoresetTransfer::download_batch(std::size_t region, std::size_t batch_index) {
   const RegionDownload& download = downloads_[region];
+  if (batch_index >= kFirstStreamCount) download.batch_tasks.front().get();
   if (batch_index >= kStreamCount) download.batch_tasks[batch_index - kStreamCount].get();
   const RegionCoresetRequest& request = request_.regions[region];
   const std::span<const PartLocation* const> parts = download.batches[batch_index];
@@ -201,8 +204,13 @@ void CoresetTransfer::download_parts(std::span<const PartLocation* const> parts,
                                      const RowCache::CachedParts& cached) const {
   const std::size_t region = parts.front()->region;
   const RegionDownload& download = downloads_[region];
-  PartFetch fetch{
-      download.client, download.log_size, download.priority, {}, [&] -> const PartCodec& { return get_codec(region); }};
+  // The few batches of an inherited plan take about two round trips of the link's time.
+  const bool is_eager = request_.regions[region].inherited_header != nullptr && download.batches.size() < kStreamCount;
+  PartFetch fetch{download.client,
+                  download.log_size,
+                  is_eager ? CallPriority::kEagerBulk : CallPriority::kBulk,
+                  {},
+                  [&] -> const PartCodec& { return get_codec(region); }};
   const std::size_t slice_part_count = get_part_count(request_.regions[region].plan.layout());
   for (const PartLocation* part : parts)
     fetch.part_numbers.push_back(part->slice * slice_part_count + part->part_index);
@@ -279,7 +287,7 @@ CoresetSample CoresetTransfer::read_rows(SampleRange range) {
     SampledPart& sample = samples[index];
     sample.select_rows(sample.region_weights->rescale_weights(sample.part->attributes, sample.is_priority), range);
   });
-  return assemble_sample(samples, request_.plan.dimension, range.end_age >= 1);
+  return assemble_sample(std::move(samples), request_.plan.dimension, range.end_age >= 1);
 }
 
 DeliveredError CoresetTransfer::get_delivered_error() const {

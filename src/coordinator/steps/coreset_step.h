@@ -86,7 +86,6 @@ class CoresetTransfer final : public CoresetSampler {
     proto::CoresetOutcome outcome;
     std::optional<RegionWeights> weights;
     std::optional<RowCache> cache;
-    CallPriority priority = CallPriority::kBulk;
     std::vector<std::vector<const PartLocation*>> batches;
     std::vector<std::shared_future<void>> batch_tasks;
   };

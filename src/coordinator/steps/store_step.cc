@@ -8,10 +8,11 @@
 
 namespace coreset {
 
-void run_store_step(JobOperation& operation, const proto::JobSetup& job, proto::StoredCoreset stored,
+void run_store_step(JobOperation& operation, const proto::JobSetup& job, LabeledCoreset coreset,
                     const Calibration& calibration, const RefinedCenters& clusters, Float64MatrixView centers,
                     proto::JobResult& result) {
   operation.progress.start_step("store");
+  proto::StoredCoreset& stored = coreset.stored;
   const double value_scale = compute_value_scale(job.max_magnitude());
   stored.set_format_version(kResultFormatVersion);
   stored.set_dimension(job.dimension());
@@ -21,14 +22,16 @@ void run_store_step(JobOperation& operation, const proto::JobSetup& job, proto::
   JobContext& context = operation.dependencies.context;
   operation.check_running();
 
-  // The parts' blobs depend on what was cached, but their digests in `stored` do not.
-  result.set_digest(fmt::format("{:016x}", compute_checksum(serialized)));
   result.add_blob_keys(kResultKey);
   result.set_coreset_row_count(calibration.appended_clusters.size());
-  for (const proto::CalibratedPart& part : stored.parts()) {
+  for (proto::CalibratedPart& part : *stored.mutable_parts()) {
     result.add_blob_keys(part.key());
+    part.clear_key();
     result.set_coreset_row_count(result.coreset_row_count() + part.attributes().row_count());
   }
+  // The keys depend on the partitions' names and bytes, and the blobs on what was cached. The parts' digests do not.
+  stored.clear_header_keys();
+  result.set_digest(fmt::format("{:016x}", compute_checksum(stored.SerializeAsString(), coreset.weight_checksum)));
   result.set_point_count(job.row_count());
   result.set_dimension(job.dimension());
   result.set_estimated_cost(clusters.estimated_cost / value_scale / value_scale);

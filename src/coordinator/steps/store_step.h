@@ -2,14 +2,14 @@
 
 #include "algorithm/coreset/calibration.h"
 #include "coordinator/relay_client/job_operation.h"
-#include "proto/result.pb.h"
+#include "coordinator/steps/calibrate_step.h"
 #include "proto/setup.pb.h"
 
 namespace coreset {
 
-// Stores the description of the coreset, whose regions and parts `stored` has, and `centers`. Sets the fields of
+// Stores the description of `coreset`, and `centers`. Sets the fields of
 // `result` that describe them, except for the headers' blob keys. The caller commits it.
-void run_store_step(JobOperation& operation, const proto::JobSetup& job, proto::StoredCoreset stored,
+void run_store_step(JobOperation& operation, const proto::JobSetup& job, LabeledCoreset coreset,
                     const Calibration& calibration, const RefinedCenters& clusters, Float64MatrixView centers,
                     proto::JobResult& result);
 

@@ -176,10 +176,9 @@ proto::JobResult summarize_reservoirs(JobOperation& operation, RegionClients& re
   transfer->wait_for_parts();
   if (accuracy.attempt_count() == 1) *result.mutable_reuse() = transfer->count_reused_rows();
   keep_headers(*transfer, regions, result);
-  run_store_step(operation, job, std::move(coreset.stored),
-                 is_complete ? coreset.moments.normalize_weights(total_weight)
-                             : coreset.moments.calibrate_clusters(clusters, total_weight),
-                 clusters, centers, result);
+  const Calibration factors = is_complete ? coreset.moments.normalize_weights(total_weight)
+                                          : coreset.moments.calibrate_clusters(clusters, total_weight);
+  run_store_step(operation, job, std::move(coreset), factors, clusters, centers, result);
   return result;
 }
 
