@@ -27,4 +27,6 @@ then outranks every other. A constant has changed only if its range grows fourfo
 | One Gaussian in 64 dimensions, 40 to 50, where 90% of the labels change | 14 | 29 |
 
 **Speed.** A row whose center is unchanged is compared only with the earlier centers that changed. Noise is simulated on at most 4,096 rows, and the distances between
-centers are searched once instead of three times. SPEED
+centers are searched once instead of three times.
+With 80,000 rows, k = 5,000, d = 256 and 92% of the centers unchanged, these together cut the CPU time from 2.1 s to 0.8 to 1.0 s, of which 0.4 s is the search
+under the new centers. On 12 threads of an overloaded host, the best of five runs took 0.14 to 0.17 s instead of 0.32 to 0.49 s.

@@ -80,13 +80,13 @@ class TokenReader {
       return {.value = *number_};
     }
     if (starts_with_digit(remainder_)) {
-      const char* begin = remainder_.data();
+      const std::string_view text = remainder_;
       Token token{.integer = take_digits()};
       if (has_fractions_ && remainder_.starts_with('.') && starts_with_digit(remainder_.substr(1))) {
         take_prefix(1);
         token.fraction = take_digits();
       }
-      token.value = parse_number({begin, remainder_.data()}).value_or(HUGE_VAL);
+      token.value = parse_number(text.substr(0, text.size() - remainder_.size())).value_or(HUGE_VAL);
       return token;
     }
     if (remainder_.size() >= 3 && remainder_.front() == '%') {
