@@ -92,13 +92,30 @@ TEST(CoresetPartTest, OtherCachedRowsFailTheDigest) {
 TEST(CoresetPartTest, EveryDitherSeedBelongsToTheRangeOfItsPart) {
   proto::PartLayout layout;
   layout.set_priority_part_count(2);
-  layout.set_ordinary_part_count(16);
-  for (const bool is_priority : {false, true}) {
-    for (std::uint32_t seed = 0; seed <= UINT16_MAX; ++seed) {
-      const PartRange range = get_part_range(layout, get_part_index(layout, is_priority, seed));
-      ASSERT_TRUE(range.contains(seed) && range.is_priority == is_priority) << seed;
+  for (const std::uint32_t count : {3, 16}) {
+    layout.set_ordinary_part_count(count);
+    for (const bool is_priority : {false, true}) {
+      for (std::uint32_t seed = 0; seed <= UINT16_MAX; ++seed) {
+        const std::size_t index = get_part_index(layout, is_priority, seed);
+        const PartRange range = get_part_range(layout, index);
+        ASSERT_TRUE(index < get_part_count(layout) && range.contains(seed) && range.is_priority == is_priority) << seed;
+      }
     }
   }
+}
+
+TEST(CoresetPartTest, SmallSlicesHaveFewRangesAndLargeOnesStayWithinTheRowLimit) {
+  const auto count_ranges = [](std::uint64_t row_count, std::size_t slice_count) {
+    proto::CoresetPlan plan;
+    plan.set_expected_row_count(row_count);
+    const std::vector shares(slice_count, 1 / static_cast<double>(slice_count));
+    return choose_layout(JobPlan(JobShape{.dimension = 256, .k = 1}), plan, shares).ordinary_part_count();
+  };
+
+  EXPECT_EQ(count_ranges(2'000, 28), 1);
+  EXPECT_EQ(count_ranges(50'000, 28), 3);
+  EXPECT_EQ(count_ranges(500'000, 28), 8);
+  EXPECT_EQ(count_ranges(500'000, 1), 16);
 }
 
 }  // namespace

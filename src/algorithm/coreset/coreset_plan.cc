@@ -1,6 +1,7 @@
 #include "algorithm/coreset/coreset_plan.h"
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <cmath>
 #include <limits>
@@ -12,9 +13,13 @@ namespace coreset {
 namespace {
 
 constexpr std::uint32_t kMaxPartCount = 1 << 16;
-// The solver starts on the first parts while the others arrive. Each part adds about 600 bytes.
+// The solver starts on the first parts while the others arrive.
 constexpr double kPreferredRangeCount = 8;
 constexpr double kMinRangeValueCount = 1 << 20;
+// A part adds about 700 bytes, or 0.7% at this size. Smaller ones have ranges only for the solver's two samples.
+constexpr double kMinPartValueCount = 1 << 18;
+constexpr std::array kUnequalBoundaries{0.0, 0.125, 0.375, 1.0};
+constexpr std::uint32_t kUnequalRangeCount = kUnequalBoundaries.size() - 1;
 // A job with an inherited plan can add a slice of about this share.
 constexpr double kMaxNewSliceShare = 0.25;
 // Of an inherited plan's coreset, over its size in the job that made the plan.
@@ -166,22 +171,24 @@ std::vector<double> list_slice_shares(std::span<const SliceSummary> slices) {
   return shares;
 }
 
-proto::PartLayout choose_layout(const JobPlan& plan, const proto::CoresetPlan& coreset_plan, double max_slice_share) {
-  const auto count_ranges = [&](bool is_priority) {
-    const double row_count = get_class_row_count(coreset_plan, is_priority);
-    const double min_count =
-        row_count * std::max(max_slice_share, kMaxNewSliceShare) / static_cast<double>(plan.part_row_count);
-    // Every sample has all priority rows, so their ranges only limit the size of a part.
-    const double preferred_count =
-        is_priority
-            ? 1
-            : std::min(kPreferredRangeCount, row_count * static_cast<double>(plan.dimension) / kMinRangeValueCount);
-    return std::bit_ceil(static_cast<std::uint32_t>(
-        std::clamp<double>(std::ceil(std::max(min_count, preferred_count)), 1, kMaxPartCount)));
+proto::PartLayout choose_layout(const JobPlan& plan, const proto::CoresetPlan& coreset_plan,
+                                std::span<const double> slice_shares) {
+  const double max_share = std::ranges::max(slice_shares);
+  const auto part_row_count = static_cast<double>(plan.part_row_count);
+  const auto count_ranges = [&](double row_count, double preferred_count) {
+    const double count = std::max(preferred_count, row_count * std::max(max_share, kMaxNewSliceShare) / part_row_count);
+    return std::bit_ceil(static_cast<std::uint32_t>(std::clamp<double>(std::ceil(count), 1, kMaxPartCount)));
   };
   proto::PartLayout layout;
-  layout.set_priority_part_count(count_ranges(true));
-  layout.set_ordinary_part_count(count_ranges(false));
+  // Every sample has all priority rows, so their ranges only limit the size of a part.
+  layout.set_priority_part_count(count_ranges(get_class_row_count(coreset_plan, true), 1));
+  const double row_count = get_class_row_count(coreset_plan, false);
+  const double value_count = row_count * static_cast<double>(plan.dimension);
+  const std::uint32_t count =
+      count_ranges(row_count, std::min(kPreferredRangeCount, value_count / kMinRangeValueCount));
+  const bool are_parts_small = value_count < kMinPartValueCount * count * static_cast<double>(slice_shares.size());
+  const bool is_unequal = count > kUnequalRangeCount && are_parts_small && row_count * max_share <= part_row_count;
+  layout.set_ordinary_part_count(is_unequal ? kUnequalRangeCount : count);
   return layout;
 }
 
@@ -191,23 +198,31 @@ double estimate_part_row_count(const proto::CoresetPlan& plan, std::size_t part_
 }
 
 std::size_t get_part_count(const proto::PartLayout& layout) {
-  for (const std::uint32_t count : {layout.priority_part_count(), layout.ordinary_part_count()}) {
-    check_argument(std::has_single_bit(count) && count <= kMaxPartCount,
-                   "cannot use a part layout: part_count={}, expected a power of two up to {}", count, kMaxPartCount);
-  }
+  const auto is_equal_count = [](std::uint32_t count) { return std::has_single_bit(count) && count <= kMaxPartCount; };
+  check_argument(
+      is_equal_count(layout.priority_part_count()) &&
+          (is_equal_count(layout.ordinary_part_count()) || layout.ordinary_part_count() == kUnequalRangeCount),
+      "cannot use a part layout: priority_part_count={} and ordinary_part_count={}, expected powers of two up to {}",
+      layout.priority_part_count(), layout.ordinary_part_count(), kMaxPartCount);
   return layout.priority_part_count() + layout.ordinary_part_count();
 }
 
 std::size_t get_part_index(const proto::PartLayout& layout, bool is_priority, std::uint16_t dither_seed) {
   const std::size_t count = is_priority ? layout.priority_part_count() : layout.ordinary_part_count();
-  return (is_priority ? 0 : layout.priority_part_count()) + (dither_seed * count >> 16);
+  const std::size_t index =
+      count == kUnequalRangeCount
+          ? std::ranges::upper_bound(kUnequalBoundaries, dither_seed * 0x1p-16) - kUnequalBoundaries.begin() - 1
+          : dither_seed * count >> 16;
+  return (is_priority ? 0 : layout.priority_part_count()) + index;
 }
 
 PartRange get_part_range(const proto::PartLayout& layout, std::size_t part_index) {
   const bool is_priority = part_index < layout.priority_part_count();
   const double count = is_priority ? layout.priority_part_count() : layout.ordinary_part_count();
-  const auto index = static_cast<double>(is_priority ? part_index : part_index - layout.priority_part_count());
-  return {is_priority, index / count, (index + 1) / count};
+  const std::size_t index = is_priority ? part_index : part_index - layout.priority_part_count();
+  if (count == kUnequalRangeCount && index < kUnequalRangeCount)
+    return {is_priority, kUnequalBoundaries[index], kUnequalBoundaries[index + 1]};
+  return {is_priority, static_cast<double>(index) / count, static_cast<double>(index + 1) / count};
 }
 
 }  // namespace coreset

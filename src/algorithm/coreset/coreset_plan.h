@@ -52,13 +52,15 @@ struct PartRange {
 // Returns each slice's expected share of its region's rows.
 std::vector<double> list_slice_shares(std::span<const SliceSummary> slices);
 
-// Returns the layout of each slice of a region with `coreset_plan`, whose largest slice has `max_slice_share` of it.
-proto::PartLayout choose_layout(const JobPlan& plan, const proto::CoresetPlan& coreset_plan, double max_slice_share);
+// Returns the layout of each slice of a region with `coreset_plan`.
+proto::PartLayout choose_layout(const JobPlan& plan, const proto::CoresetPlan& coreset_plan,
+                                std::span<const double> slice_shares);
 
 // Returns the expected row count of a slice's part, if the slice has `slice_share` of the region.
 double estimate_part_row_count(const proto::CoresetPlan& plan, std::size_t part_index, double slice_share);
 
-// Throws kInvalidArgument unless both counts of `layout` are powers of two, up to 2^16.
+// The ranges of a class are equal, and their count is a power of two up to 2^16. Or there are three ordinary ranges,
+// which end at 1/8, 3/8 and 1. Throws kInvalidArgument for any other count.
 std::size_t get_part_count(const proto::PartLayout& layout);
 std::size_t get_part_index(const proto::PartLayout& layout, bool is_priority, std::uint16_t dither_seed);
 PartRange get_part_range(const proto::PartLayout& layout, std::size_t part_index);

@@ -76,7 +76,7 @@ class CoresetPlanner {
 
   void set_plans(std::vector<proto::CoresetPlan> plans) {
     for (auto [region, plan] : std::views::zip(request_.regions, plans)) {
-      *plan.mutable_layout() = choose_layout(request_.plan, plan, std::ranges::max(list_slice_shares(region.slices)));
+      *plan.mutable_layout() = choose_layout(request_.plan, plan, list_slice_shares(region.slices));
       plan.set_explained_share(merge_explained_shares(summaries_));
       region.plan = std::move(plan);
       region.inherited_header = nullptr;
