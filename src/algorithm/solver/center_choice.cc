@@ -5,90 +5,75 @@
 #include <optional>
 #include <utility>
 
+#include "algorithm/solver/challenger.h"
+#include "algorithm/solver/cost_comparison.h"
 #include "algorithm/solver/refinement_messages.h"
-#include "base/error.h"
+#include "base/matrix_operations.h"
 
 namespace coreset {
 namespace {
 
-// A cold solution must gain this fraction of the cost, beyond its overfit.
-constexpr double kMinColdGain = 0.004;
-// Centers overfit by at most this multiple of what their refinement has gained after its first round.
-constexpr double kRefinementGainFactor = 2;
-// Rows that the warm centers were fitted to favor them as much. The other rows move their means, and the remaining
-// advantage of the cold centers is at most this multiple of the gain of that move.
-constexpr double kWarmGainFactor = 10;
-// Or it must gain this fraction beyond a measured overfit, which in few dimensions has an error of about 0.3%.
-constexpr double kMinMeasuredColdGain = 0.007;
-
-bool is_cold_solution_better(const RefinedCenters& cold, const RefinedCenters& warm, double max_overfit) {
-  const double cost = cold.estimated_cost;
-  const double overfit = std::min({max_overfit * cost, kRefinementGainFactor * (cold.first_round_cost - cost),
-                                   kWarmGainFactor * warm.first_round_gain});
-  return warm.estimated_cost - cost > kMinColdGain * cost + std::max(0.0, overfit);
-}
+// A job solves from scratch if more than this share of its weight is new, or if its cost differs from the baseline's by
+// more than this fraction.
+constexpr double kMaxChange = 0.1;
+constexpr double kMaxFirstRoundCostRatio = 1.01;
 
 }  // namespace
 
-std::vector<CoresetSolution> solve_candidates(CoresetSampler& sampler, const SolverOptions& options,
-                                              const InitialCenters& initial) {
-  std::vector<CoresetSolution> candidates;
-  candidates.push_back(solve_coreset(sampler, options, initial));
-  if (candidates.front().is_warm && !initial.is_final) candidates.push_back(solve_coreset(sampler, options, {}));
-  return candidates;
-}
-
-OverfitBound bound_overfit(double explained_share, std::uint64_t reservoir_row_count, std::uint64_t row_count,
-                           std::size_t k) {
-  const auto sample_size = static_cast<double>(reservoir_row_count);
-  const double unsampled_share = 1 - sample_size / static_cast<double>(row_count);
-  return {explained_share * std::sqrt(static_cast<double>(k) / sample_size) * unsampled_share, unsampled_share};
-}
-
-RefineOutcome choose_centers(const proto::CenterCandidates& candidates, const RefinementOptions& options,
-                             OverfitBound overfit_bound, const RoundFunction& run_round) {
-  const auto& solutions = candidates.solutions();
-  check_argument(solutions.size() == 1 || solutions.size() == 2, "cannot refine candidate_count={}, expected 1 or 2",
-                 solutions.size());
+RefineOutcome choose_centers(CoresetSampler& sampler, const proto::CenterSolution& solution,
+                             const InitialCenters& initial, const SolverOptions& solver_options,
+                             const RefinementOptions& options, const ChoiceSteps& steps) {
   std::uint32_t round_count = 0;
   std::uint64_t link_bytes = 0;
-  const auto refine_solution = [&](const proto::CenterSolution& solution, std::uint64_t byte_limit) {
-    CenterRefinement refinement(solution, options, byte_limit);
+  const auto refine_solution = [&](const proto::CenterSolution& start, std::uint64_t byte_limit) {
+    CenterRefinement refinement(start, options, byte_limit);
     std::optional<RefinedCenters> clusters;
-    while (!clusters) clusters = refinement.finish_round(run_round(refinement, round_count++));
+    while (!clusters) clusters = refinement.finish_round(steps.run_round(refinement, round_count++));
     link_bytes += refinement.get_link_bytes();
     RefineOutcome refined{std::move(*clusters)};
-    refined.statistics.set_iteration_count(solution.iteration_count());
-    refined.statistics.set_relocation_count(solution.relocation_count());
-    refined.statistics.set_is_warm_start_kept(solution.is_warm());
+    const std::optional<RefinedCenters>& first_round = refinement.get_first_round();
+    if (first_round && refined.clusters.is_stable &&
+        sum_values(first_round->costs) <= kMaxFirstRoundCostRatio * refined.clusters.estimated_cost)
+      refined.first_round = first_round;
+    refined.statistics.set_iteration_count(start.iteration_count());
+    refined.statistics.set_relocation_count(start.relocation_count());
+    refined.statistics.set_is_warm_start_kept(start.is_warm());
+    refined.statistics.set_refinement_round_count(round_count);
     return refined;
   };
-  const std::size_t k = solutions[0].weights_size();
+  const auto finish_cold_solve = [&](RefineOutcome chosen) {
+    chosen.statistics.set_refinement_round_count(round_count);
+    chosen.statistics.set_is_cold_solved(true);
+    // Without validation rows, the reservoirs hold about all rows, and the job is small enough to solve every night.
+    if (sum_values(chosen.clusters.validated_cost.group_costs) > 0)
+      chosen.baseline = measure_baseline(sampler, chosen.clusters);
+    return chosen;
+  };
+  const std::size_t k = solution.weights_size();
   const std::uint64_t byte_limit = get_refinement_byte_limit(k, options.dimension);
-  const std::uint64_t warm_byte_limit = get_warm_byte_limit(k, options.dimension);
-  RefineOutcome chosen = refine_solution(solutions[0], solutions.size() == 1 ? byte_limit : warm_byte_limit);
-  if (solutions.size() == 2) {
-    RefineOutcome cold = refine_solution(solutions[1], byte_limit - std::min(byte_limit, link_bytes));
-    // The bounds can be twice the overfit. Warm centers that all converge on the same reservoirs overfit as much as the
-    // cold ones, so their gain measures it.
-    const auto exceeds_measured_overfit = [&] {
-      const double warm_cost = chosen.clusters.estimated_cost;
-      const double excess_gain = warm_cost - (1 + kMinMeasuredColdGain) * cold.clusters.estimated_cost;
-      const std::uint64_t spare_bytes = get_spare_byte_limit(k, options.dimension, link_bytes);
-      if (excess_gain <= 0 || spare_bytes == 0) return false;
-      const std::uint64_t end_bytes = link_bytes + spare_bytes;
-      proto::CenterSolution free_solution = solutions[0];
-      free_solution.set_mobility(std::to_underlying(Mobility::kAll));
-      const double overfit = warm_cost - refine_solution(free_solution, spare_bytes).clusters.estimated_cost;
-      // A refinement that ends at its byte limit has not converged, and underestimates the overfit.
-      return link_bytes < end_bytes && excess_gain > overfit_bound.unsampled_share * overfit;
-    };
-    if (is_cold_solution_better(cold.clusters, chosen.clusters, overfit_bound.max_fraction) ||
-        exceeds_measured_overfit())
-      chosen = std::move(cold);
+  if (!solution.is_warm()) return finish_cold_solve(refine_solution(solution, byte_limit));
+  if (initial.is_final) return refine_solution(solution, byte_limit);
+
+  RefineOutcome warm;
+  std::optional<proto::CenterSolution> cold_solution;
+  steps.run_both([&](std::size_t task) {
+    if (task == 0) {
+      warm = refine_solution(solution, get_warm_byte_limit(k, options.dimension));
+    } else if (!initial.baseline || initial.new_weight_share > kMaxChange ||
+               challenge_centers(sampler, solver_options, *initial.baseline,
+                                 parse_matrix<double>(solution.centers(), options.dimension, "solution"))) {
+      cold_solution = steps.solve_cold();
+    }
+  });
+  if (!cold_solution) {
+    const double cost_change = warm.clusters.estimated_cost / initial.baseline.value().cost() - 1;
+    if (warm.clusters.is_stable && std::abs(cost_change) <= kMaxChange) return warm;
+    cold_solution = steps.solve_cold();
   }
-  chosen.statistics.set_refinement_round_count(round_count);
-  return chosen;
+  RefineOutcome cold = refine_solution(*cold_solution, byte_limit - std::min(byte_limit, link_bytes));
+  const bool is_cold_better =
+      compare_costs(warm.clusters.validated_cost, cold.clusters.validated_cost).is_rival_better();
+  return finish_cold_solve(std::move(is_cold_better ? cold : warm));
 }
 
 }  // namespace coreset

@@ -3,41 +3,41 @@
 #include <cstddef>
 #include <cstdint>
 #include <functional>
+#include <optional>
 #include <vector>
 
 #include "algorithm/solver/center_refinement.h"
 #include "proto/job.pb.h"
 
 // No local move tells the best centers from a plateau or a fixed point of Lloyd's iteration that costs several percent
-// more. So a warm job on changed rows also solves and refines from scratch, and compares the two costs.
+// more. So where the rows may have changed, a warm job also solves and refines from scratch, and compares the two
+// costs.
 namespace coreset {
-
-// Returns the solutions that a job refines: one, or a warm one followed by a cold one.
-std::vector<CoresetSolution> solve_candidates(CoresetSampler& sampler, const SolverOptions& options,
-                                              const InitialCenters& initial);
-
-struct OverfitBound {
-  // About the largest fraction of the cost by which centers can seem better on the reservoirs that they were fitted to
-  // than they are on all rows.
-  double max_fraction = 0;
-  double unsampled_share = 0;  // Of the rows, outside the reservoirs.
-};
-
-OverfitBound bound_overfit(double explained_share, std::uint64_t reservoir_row_count, std::uint64_t row_count,
-                           std::size_t k);
 
 struct RefineOutcome {
   RefinedCenters clusters;
   proto::SolverStatistics statistics;
+  // The clusters of a warm solution's first round, if later rounds changed little. Their partition is known before any
+  // round trip, so the coreset can be calibrated to them meanwhile.
+  std::optional<RefinedCenters> first_round;
+  // Set if the job has solved from scratch, and a later one can challenge its centers.
+  std::optional<proto::ChallengerBaseline> baseline;
 };
 
-// Returns every region's reply to refinement.get_update(). `round` counts the rounds of all candidates.
-using RoundFunction =
-    std::function<std::vector<proto::RegionMoments>(const CenterRefinement& refinement, std::uint32_t round)>;
+// The work of choose_centers() that needs a job's relays, checkpoints or tasks.
+struct ChoiceSteps {
+  // Returns every region's reply to refinement.get_update(). `round` counts the rounds of all solutions.
+  std::function<std::vector<proto::RegionMoments>(const CenterRefinement& refinement, std::uint32_t round)> run_round;
+  // Returns the encoded result of solve_coreset().
+  std::function<proto::CenterSolution()> solve_cold;
+  // Calls task(0) and task(1), which may overlap.
+  std::function<void(const std::function<void(std::size_t)>& task)> run_both;
+};
 
-// Refines the encoded result of solve_candidates(), and returns the job's centers. The warm candidate wins unless the
-// cold one gains enough to give up the stable labels.
-RefineOutcome choose_centers(const proto::CenterCandidates& candidates, const RefinementOptions& options,
-                             OverfitBound overfit_bound, const RoundFunction& run_round);
+// Refines `solution`, which is the encoded result of start_warm() for `initial` or else a cold one, and returns the
+// job's centers. A warm solution wins unless a cold one gains enough to give up the stable labels.
+RefineOutcome choose_centers(CoresetSampler& sampler, const proto::CenterSolution& solution,
+                             const InitialCenters& initial, const SolverOptions& solver_options,
+                             const RefinementOptions& options, const ChoiceSteps& steps);
 
 }  // namespace coreset

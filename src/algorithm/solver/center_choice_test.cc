@@ -61,6 +61,104 @@ TEST_P(NewTopicsTest, WarmJobMatchesAColdJobOnEachNightOfAGradualChange) {
 
 INSTANTIATE_TEST_SUITE_P(OldTopicShares, NewTopicsTest, testing::Values(0, 0.02));
 
+// A chain of jobs that inherit their plan, on a window of 16 days.
+class ChallengerTest : public testing::Test {
+ protected:
+  static constexpr std::size_t kWindowDayCount = 16;
+  using DrawRows = std::function<Matrix(std::size_t row_count, std::uint64_t seed)>;
+
+  void run_first_night(std::size_t k, const DrawRows& draw_rows) {
+    options_.k = k;
+    rows_ = {draw_rows(1400 * k, 1), std::vector<double>(1400 * k, 1)};
+    job_ = run_job({});
+  }
+
+  void run_night(const DrawRows& draw_rows) {
+    const Matrix points = draw_rows(rows_.weights.size() / kWindowDayCount, 100 + ++day_);
+    for (std::size_t row = 0; row < points.get_row_count(); ++row)
+      std::ranges::copy(points.get_row(row), rows_.points.get_row(row * kWindowDayCount + get_newest_day()).begin());
+    job_ = run_job(job_.make_next_start(1.0 / kWindowDayCount));
+  }
+
+  [[nodiscard]] TestRefinement run_job(const InitialCenters& initial) const {
+    return run_test_job(rows_, 600 * options_.k, options_, initial, {kWindowDayCount, get_newest_day()});
+  }
+
+  [[nodiscard]] std::size_t get_newest_day() const { return day_ % kWindowDayCount; }
+
+  static DrawRows draw_from(const TestPopulation& population) {
+    return [=](std::size_t row_count, std::uint64_t seed) { return population.draw_rows(row_count, seed).points; };
+  }
+
+  SolverOptions options_;
+  WeightedPoints rows_;
+  TestRefinement job_;
+  std::size_t day_ = 0;
+  DrawRows draw_embeddings_ = draw_from({80, 32, 0.33, 1, 0.4, 1});
+};
+
+TEST_F(ChallengerTest, NightsWithoutChangeSolveNothingFromScratch) {
+  run_first_night(40, draw_embeddings_);
+
+  for (std::size_t night = 1; night <= kWindowDayCount; ++night) {
+    run_night(draw_embeddings_);
+
+    EXPECT_FALSE(job_.statistics.is_cold_solved()) << "night=" << night;
+    EXPECT_LE(job_.statistics.refinement_round_count(), 2);
+  }
+}
+
+TEST_F(ChallengerTest, JobSolvesFromScratchWithoutABaselineOrIfMuchWeightOrCostIsNew) {
+  run_first_night(40, draw_embeddings_);
+  InitialCenters cheaper = job_.make_next_start(0);
+  cheaper.baseline.value().set_cost(0.85 * job_.clusters.estimated_cost);
+
+  EXPECT_FALSE(run_job(job_.make_next_start(0.09)).statistics.is_cold_solved());
+  EXPECT_TRUE(run_job(job_.make_next_start(0.11)).statistics.is_cold_solved());
+  EXPECT_TRUE(run_job({.centers = job_.clusters.centers, .new_weight_share = 0}).statistics.is_cold_solved());
+  EXPECT_TRUE(run_job(cheaper).statistics.is_cold_solved());
+}
+
+// No search on the coreset's rows finds these topics.
+TEST_F(ChallengerTest, WeakTopicsAreFoundAsTheyFillTheWindow) {
+  run_first_night(kTopicCount, draw_from({kTopicCount, kDimension, 0, 0, 0, 1}));
+  const DrawRows draw_topics = draw_from({kTopicCount, kDimension, 0.045, 0, 0, 2});
+
+  for (std::size_t night = 1; night <= kWindowDayCount; ++night) run_night(draw_topics);
+
+  const Matrix fresh = draw_topics(50'000, 3);
+  EXPECT_LE(compute_unweighted_cost(fresh, job_.clusters.centers),
+            1.01 * compute_unweighted_cost(fresh, run_job({}).clusters.centers));
+}
+
+// The second field and the noise that it replaces have the same mean and covariance, so the cost profile stays.
+TEST_F(ChallengerTest, ShortSearchFindsAFieldThatReplacesNoise) {
+  constexpr std::size_t kValueCount = 16;
+  const auto draw_fields = [](bool is_noise) {
+    return [=](std::size_t row_count, std::uint64_t seed) {
+      Matrix points(row_count, kValueCount + kValueCount / 2, 0);
+      for (std::size_t index = 0; index < row_count; ++index) {
+        RandomStream random{seed, index};
+        const std::span<float> row = points.get_row(index);
+        const std::span<float> second_field = row.subspan(kValueCount);
+        for (float& value : second_field) value = static_cast<float>(random.draw_normal()) * (is_noise ? 1 : 0);
+        if (!is_noise) second_field[random.draw_index(second_field.size())] = random.draw_index(2) == 0 ? 1 : -1;
+        const float scale = 1.15F / std::sqrt(compute_squared_norm(second_field));
+        for (float& value : second_field) value *= scale;
+        row[random.draw_index(kValueCount)] = 1 + 1e-3F * static_cast<float>(random.draw_normal());
+      }
+      return points;
+    };
+  };
+  run_first_night(kValueCount, draw_fields(true));
+
+  for (std::size_t night = 1; night <= kWindowDayCount; ++night) run_night(draw_fields(false));
+
+  const Matrix fresh = draw_fields(false)(50'000, 3);
+  EXPECT_LE(compute_unweighted_cost(fresh, job_.clusters.centers),
+            1.01 * compute_unweighted_cost(fresh, run_job({}).clusters.centers));
+}
+
 // Two separated Gaussians in two dimensions, of which the first has `first_share` of the rows.
 WeightedPoints draw_two_groups(std::size_t row_count, double first_share, std::uint64_t seed) {
   WeightedPoints rows{Matrix(row_count, 2), std::vector<double>(row_count, 1)};

@@ -5,6 +5,7 @@
 
 #include "algorithm/clusters/center_arithmetic.h"
 #include "algorithm/clusters/underflow.h"
+#include "algorithm/solver/cost_comparison.h"
 #include "base/parallel.h"
 
 namespace coreset {
@@ -18,6 +19,26 @@ constexpr double kSufficientMoveGain = 0.005;
 // than quantization error, and moving its center changes many labels.
 constexpr double kMinRowGain = 1e-3;
 constexpr std::size_t kMaxLocalStepCount = 4;
+
+// The weights and costs are those of all rows. The means exclude the validation rows of each cluster that has others.
+Float64Moments compute_fitted_moments(const CoresetSample& sample, const Assignment& assignment,
+                                      Float64MatrixView centers) {
+  std::vector<double> fitted_weights = sample.rows.weights;
+  std::vector<double> weights(centers.row_count);
+  std::vector<double> costs(centers.row_count);
+  std::vector<std::uint8_t> has_fitted_row(centers.row_count);
+  for (std::size_t row = 0; row < fitted_weights.size(); ++row) {
+    const std::uint32_t label = assignment.labels[row];
+    weights[label] += fitted_weights[row];
+    costs[label] += fitted_weights[row] * assignment.costs[row];
+    if (sample.roles[row] != RowRole::kValidation) has_fitted_row[label] = 1;
+  }
+  for (std::size_t row = 0; row < fitted_weights.size(); ++row) {
+    if (has_fitted_row[assignment.labels[row]] != 0) fitted_weights[row] *= get_training_factor(sample.roles[row]);
+  }
+  return {std::move(weights), compute_cluster_moments(sample.rows.points, fitted_weights, assignment, centers).means,
+          std::move(costs)};
+}
 
 }  // namespace
 
@@ -57,7 +78,6 @@ CenterMoves MovingCenters::move_centers(const MergedClusters& clusters, Float64M
   const double mean_weight = sum_values(clusters.moments.weights) / static_cast<double>(k);
   if (compute_free_share() > kMaxSelectiveShare) std::ranges::fill(is_free_, 1);
   std::vector<double> gains(k);
-  std::vector<double> remaining_gains(k);
   std::vector<double> costs(k);
   run_parallel(k, [&](std::size_t cluster) {
     const double weight = clusters.moments.weights[cluster];
@@ -69,8 +89,8 @@ CenterMoves MovingCenters::move_centers(const MergedClusters& clusters, Float64M
         std::max(std::min(kMinNoiseMultiple * clusters.variances[cluster] / weight, kSufficientMoveGain * mean_cost),
                  kMinRowGain * mean_cost * weight / mean_weight);
     if (mobility_ == Mobility::kSignificant && gain > min_gain) is_free_[cluster] = 1;
-    (is_free(cluster) ? gains : remaining_gains)[cluster] = gain;
     if (is_free(cluster)) {
+      gains[cluster] = gain;
       std::ranges::copy(mean, center.begin());
       if (is_cosine_) normalize_center(center);
     }
@@ -85,7 +105,16 @@ CenterMoves MovingCenters::move_centers(const MergedClusters& clusters, Float64M
       if (is_free(cluster)) normalize_center(centers_.get_row(cluster));
     }
   }
-  return {sum_values(gains), sum_values(costs), sum_values(remaining_gains)};
+  return {sum_values(gains), sum_values(costs)};
+}
+
+RefinedCenters collect_centers(const MovingCenters& centers, const CenterMoves& moves, Float64Matrix partition_centers,
+                               MergedClusters clusters) {
+  auto& [weights, means, costs] = clusters.moments;
+  // The last step is small, and gains about as much on the rows that it did not see.
+  clusters.validated_cost.fitted_cost += moves.cost - sum_values(costs);
+  return {centers.get_centers(), moves.cost,       std::move(partition_centers), std::move(weights),
+          std::move(means),      std::move(costs), clusters.validated_cost};
 }
 
 RefinedCenters refine_locally(const std::function<void(const RowVisitor&)>& visit_rows, Float64Matrix initial_centers,
@@ -95,17 +124,17 @@ RefinedCenters refine_locally(const std::function<void(const RowVisitor&)>& visi
     Float64Matrix centers = moving.get_centers();
     const CenterIndex index(centers, SearchAccuracy::kApproximate);
     MergedClusters clusters(centers);
-    visit_rows([&](WeightedView part) {
-      Assignment assignment = index.find_nearest(part.points);
-      resolve_underflows(part.points, centers, assignment);
-      clusters.add_part(compute_cluster_moments(part.points, part.weights, assignment, centers),
-                        sum_sampling_variances(part.weights, assignment, centers.get_row_count()));
+    visit_rows([&](const CoresetSample& part) {
+      const auto& [points, weights] = part.rows;
+      Assignment assignment = index.find_nearest(points);
+      resolve_underflows(points, centers, assignment);
+      clusters.add_part(compute_fitted_moments(part, assignment, centers),
+                        sum_sampling_variances(weights, assignment, centers.get_row_count()));
+      clusters.validated_cost.add_part(sum_coreset_costs(part, assignment));
     });
     const CenterMoves moves = moving.move_centers(clusters, centers);
-    if (!moves.is_negligible() && step < kMaxLocalStepCount) continue;
-    auto& [weights, means, costs] = clusters.moments;
-    return {moving.get_centers(), moves.cost,       std::move(centers),
-            std::move(weights),   std::move(means), std::move(costs)};
+    if (moves.is_negligible() || step == kMaxLocalStepCount)
+      return collect_centers(moving, moves, std::move(centers), std::move(clusters));
   }
 }
 

@@ -5,6 +5,7 @@
 #include <span>
 #include <vector>
 
+#include "algorithm/coreset/coreset_sampler.h"
 #include "algorithm/solver/clustering.h"
 #include "algorithm/solver/refined_centers.h"
 
@@ -28,12 +29,12 @@ struct MergedClusters {
 
   Float64Moments moments;
   std::vector<double> variances;
+  ValidatedCost validated_cost;  // Of the partition centers.
 };
 
 struct CenterMoves {
   double gain = 0;
-  double cost = 0;            // Of the clusters around the new centers.
-  double remaining_gain = 0;  // Of moving the other centers too.
+  double cost = 0;  // Of the clusters around the new centers.
 
   // Whether a further step would gain too little for a warm start.
   [[nodiscard]] bool is_negligible() const { return gain <= 5e-4 * cost; }
@@ -61,7 +62,11 @@ class MovingCenters {
   std::vector<std::uint8_t> is_free_;
 };
 
-using RowVisitor = std::function<void(WeightedView part)>;
+// Returns the result of a refinement whose last step measured `clusters` and made `moves`.
+RefinedCenters collect_centers(const MovingCenters& centers, const CenterMoves& moves, Float64Matrix partition_centers,
+                               MergedClusters clusters);
+
+using RowVisitor = std::function<void(const CoresetSample& part)>;
 
 // Runs a few steps on rows of this process. visit_rows(visit) calls `visit` for each part of them.
 RefinedCenters refine_locally(const std::function<void(const RowVisitor&)>& visit_rows, Float64Matrix initial_centers,

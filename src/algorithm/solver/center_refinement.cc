@@ -55,6 +55,15 @@ void apply_reply(const proto::RegionMoments& reply, bool has_noise, MergedCluste
   apply_mean_changes(reply.mean_differences(), region.moments.means);
 }
 
+ValidatedCost decode_validated_cost(const proto::RegionMoments& reply) {
+  check_argument(reply.group_costs_size() == ValidatedCost::kGroupCount,
+                 "cannot merge moments: group_count={}, expected {}", reply.group_costs_size(),
+                 ValidatedCost::kGroupCount);
+  ValidatedCost cost{.fitted_cost = reply.fitted_cost()};
+  std::ranges::copy(reply.group_costs(), cost.group_costs.begin());
+  return cost;
+}
+
 }  // namespace
 
 proto::CenterSolution encode_solution(const CoresetSolution& solution) {
@@ -103,6 +112,7 @@ std::optional<RefinedCenters> CenterRefinement::finish_round(std::span<const pro
   for (std::size_t region = 0; region < replies.size(); ++region) {
     apply_reply(replies[region], update_.needs_noise(), regions_[region]);
     clusters.add_part(regions_[region].moments, regions_[region].variances);
+    clusters.validated_cost.add_part(decode_validated_cost(replies[region]));
     reassignment_gain += replies[region].reassignment_gain();
     max_reply_size = std::max(max_reply_size, replies[region].ByteSizeLong());
   }
@@ -110,22 +120,16 @@ std::optional<RefinedCenters> CenterRefinement::finish_round(std::span<const pro
   ++round_count_;
 
   const CenterMoves moves = centers_.move_centers(clusters, partition_centers_);
-  if (round_count_ == 1) first_moves_ = moves;
   const double free_share = centers_.compute_free_share();
   const bool is_precise = free_share == 0 || are_means_precise(clusters.moments, moves);
   const bool has_converged =
       free_share > kMaxSelectiveShare ? update_convergence(moves, reassignment_gain) : moves.is_negligible();
   if ((is_precise && has_converged) || round_count_ == kMaxRefinementRoundCount || link_bytes_ >= byte_limit_) {
-    auto& [weights, means, costs] = clusters.moments;
-    return RefinedCenters{.centers = centers_.get_centers(),
-                          .estimated_cost = moves.cost,
-                          .partition_centers = partition_centers_,
-                          .weights = std::move(weights),
-                          .means = std::move(means),
-                          .costs = std::move(costs),
-                          .first_round_cost = first_moves_.cost,
-                          .first_round_gain = first_moves_.gain + first_moves_.remaining_gain};
+    RefinedCenters refined = collect_centers(centers_, moves, partition_centers_, std::move(clusters));
+    refined.is_stable = is_precise && has_converged && free_share <= kMaxSelectiveShare;
+    return refined;
   }
+  if (is_warm_ && round_count_ == 1) first_round_ = collect_centers(centers_, moves, partition_centers_, clusters);
   prepare_update(clusters.moments, moves);
   return std::nullopt;
 }

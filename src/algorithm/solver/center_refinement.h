@@ -34,6 +34,8 @@ class CenterRefinement {
   [[nodiscard]] const proto::CenterUpdate& get_update() const { return update_; }
   // The centers that get_update() encodes.
   [[nodiscard]] Float64MatrixView get_partition_centers() const { return partition_centers_; }
+  // The result that a warm solution would have had after one round, if it took more.
+  [[nodiscard]] const std::optional<RefinedCenters>& get_first_round() const { return first_round_; }
 
   // Takes every region's reply to get_update(). Returns the result if that round was the last, and otherwise prepares
   // the next update.
@@ -54,7 +56,7 @@ class CenterRefinement {
   Float64Matrix previous_partition_centers_;
   std::vector<MergedClusters> regions_;  // As last decoded.
   proto::CenterUpdate update_;
-  CenterMoves first_moves_;
+  std::optional<RefinedCenters> first_round_;
   std::uint32_t converging_round_count_ = 0;
   double decayed_gain_ = 0;  // The first reassignment gain, times kGainDecay per round.
   std::uint32_t round_count_ = 0;

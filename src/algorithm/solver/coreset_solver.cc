@@ -5,6 +5,7 @@
 #include <optional>
 #include <utility>
 
+#include "algorithm/solver/cost_comparison.h"
 #include "algorithm/solver/warm_start.h"
 
 namespace coreset {
@@ -24,6 +25,10 @@ double choose_half_fraction(std::uint64_t coreset_row_count, std::size_t k) {
          CoresetSampler::kRangeCount;
 }
 
+WeightedPoints read_fitted_rows(CoresetSampler& sampler, double first_fraction, double end_fraction) {
+  return remove_validation_rows(sampler.read_rows({first_fraction, end_fraction}));
+}
+
 // Refinement needs each cluster's weight and cost, to choose the precision of its center.
 CoresetSolution measure_final_centers(CoresetSampler& sampler, Float64MatrixView centers) {
   const WeightedPoints rows =
@@ -36,35 +41,38 @@ CoresetSolution measure_final_centers(CoresetSampler& sampler, Float64MatrixView
 
 }  // namespace
 
-CoresetSolution solve_coreset(CoresetSampler& sampler, const SolverOptions& options, const InitialCenters& initial) {
-  const Float64MatrixView initial_centers = initial.centers;
-  if (initial.is_final) return measure_final_centers(sampler, initial_centers);
+CoresetSolution solve_coreset(CoresetSampler& sampler, const SolverOptions& options) {
   const std::uint64_t row_count = sampler.get_row_count();
-  const double half_fraction = choose_half_fraction(row_count, options.k);
-  const double fraction =
-      std::min(choose_sample_fraction(row_count, count_search_rows(options.k)),
-               initial_centers.row_count > 0 ? half_fraction : choose_final_fraction(row_count, options.k));
-  Solution cold;
-  const auto solve_cold = [&]() -> Float64MatrixView {
-    if (cold.clusters.weights.empty()) cold = solve_kmeans(sampler.read_sample(0, fraction), options);
-    return cold.clusters.means;
-  };
-  if (initial_centers.row_count > 0) {
-    const WeightedPoints training = sampler.read_sample(0, half_fraction);
-    std::optional<WarmSolution> warm = try_warm_start(training, sampler.read_sample(half_fraction, 2 * half_fraction),
-                                                      initial_centers, options, initial.min_restart_gain, solve_cold);
-    if (warm) return {std::move(warm->solution), true, warm->mobility};
-  }
-  solve_cold();
+  const double final_fraction = choose_final_fraction(row_count, options.k);
+  const double fraction = std::min(choose_sample_fraction(row_count, count_search_rows(options.k)), final_fraction);
+  Solution cold = solve_kmeans(read_fitted_rows(sampler, 0, fraction), options);
   // If the sample has no more distinct rows than centers, the centers must be all distinct rows of the coreset.
-  const double final_fraction = cold.cost == 0 ? 1 : choose_final_fraction(row_count, options.k);
-  if (final_fraction <= fraction) return {std::move(cold)};
-  return {solve_kmeans(sampler.read_sample(0, final_fraction), options, std::move(cold))};
+  if (cold.cost == 0) return {solve_kmeans(sampler.read_sample(0, 1), options, std::move(cold))};
+  if (final_fraction == fraction) return {std::move(cold)};
+  return {solve_kmeans(read_fitted_rows(sampler, 0, final_fraction), options, std::move(cold))};
+}
+
+std::optional<CoresetSolution> adapt_centers(CoresetSampler& sampler, const SolverOptions& options,
+                                             Float64MatrixView centers) {
+  if (centers.row_count == 0) return std::nullopt;
+  const double fraction = choose_half_fraction(sampler.get_row_count(), options.k);
+  // The validation rows may propose a change, since refinement fits each changed center again to far more rows.
+  const WeightedPoints training = sampler.read_sample(0, fraction);
+  std::optional<WarmSolution> warm =
+      try_warm_start(training, sampler.read_sample(fraction, 2 * fraction), centers, options);
+  if (!warm) return std::nullopt;
+  return CoresetSolution{std::move(warm->solution), true, warm->mobility};
+}
+
+std::optional<CoresetSolution> start_warm(CoresetSampler& sampler, const SolverOptions& options,
+                                          const InitialCenters& initial) {
+  if (initial.is_final) return measure_final_centers(sampler, initial.centers);
+  return adapt_centers(sampler, options, initial.centers);
 }
 
 std::optional<CoresetSolution> converge_centers(CoresetSampler& sampler, const SolverOptions& options,
                                                 Float64Matrix centers) {
-  const WeightedPoints rows = sampler.read_sample(0, choose_final_fraction(sampler.get_row_count(), options.k));
+  const WeightedPoints rows = read_fitted_rows(sampler, 0, choose_final_fraction(sampler.get_row_count(), options.k));
   Solution solution = LocalSearch(rows, {.clusters = {.means = std::move(centers)}}, {options.seed}, options.is_cosine)
                           .relocate_centers()
                           .run_iterations(kMaxConvergenceIterationCount)

@@ -8,16 +8,19 @@
 #include "algorithm/solver/center_moves.h"
 #include "algorithm/solver/solver.h"
 #include "base/matrix.h"
+#include "proto/refinement.pb.h"
 
 // Solves k-means on a coreset, of which it holds only a part in memory.
 namespace coreset {
 
 struct InitialCenters {
   Float64Matrix centers;  // Scaled like the job's rows. A cold job has none.
-  // If set, a solution from scratch replaces them if it is better by this fraction on rows that it has not seen.
-  std::optional<double> min_restart_gain;
   // Whether they come from a job with the same rows and parameters, so that they are the result.
   bool is_final = false;
+  // The warm-start job's, if this job has inherited its plan, and so its units and most of its coreset.
+  std::optional<proto::ChallengerBaseline> baseline;
+  // The share of the weight that the warm-start job lacked.
+  double new_weight_share = 1;
 };
 
 struct CoresetSolution {
@@ -27,8 +30,16 @@ struct CoresetSolution {
   Mobility mobility = Mobility::kAll;  // For refinement.
 };
 
-// Adapts the initial centers, or else solves from scratch.
-CoresetSolution solve_coreset(CoresetSampler& sampler, const SolverOptions& options, const InitialCenters& initial);
+// Solves from scratch, without the validation rows.
+CoresetSolution solve_coreset(CoresetSampler& sampler, const SolverOptions& options);
+
+// Returns the result of try_warm_start() on two samples, or nothing if `centers` is empty.
+std::optional<CoresetSolution> adapt_centers(CoresetSampler& sampler, const SolverOptions& options,
+                                             Float64MatrixView centers);
+
+// Returns the warm solution for `initial`, or nothing if the job must solve from scratch.
+std::optional<CoresetSolution> start_warm(CoresetSampler& sampler, const SolverOptions& options,
+                                          const InitialCenters& initial);
 
 // Moves and relocates all `centers` to a local optimum on the last sample of a cold start. Returns nothing if centers
 // coincide there.

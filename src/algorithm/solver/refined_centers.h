@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "algorithm/clusters/validation.h"
 #include "base/matrix.h"
 
 namespace coreset {
@@ -19,8 +20,9 @@ struct RefinedCenters {
   Float64Matrix means;          // The mean of an empty cluster is its partition center.
   std::vector<double> costs;    // Around the partition centers, without quantization noise.
 
-  double first_round_cost = 0;  // The estimated_cost after one round of CenterRefinement.
-  double first_round_gain = 0;  // Of moving all centers to their means in that round.
+  ValidatedCost validated_cost;  // Of `centers`.
+  // Whether refinement converged, and at most half of the centers moved.
+  bool is_stable = false;
 };
 
 }  // namespace coreset

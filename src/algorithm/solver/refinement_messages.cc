@@ -72,11 +72,6 @@ std::uint64_t bound_comparison_bytes(std::size_t k, std::size_t dimension) {
                   2 * bound_refinement_bytes(k, dimension));
 }
 
-std::uint64_t get_spare_byte_limit(std::size_t k, std::size_t dimension, std::uint64_t used_bytes) {
-  const std::uint64_t max_bytes = bound_comparison_bytes(k, dimension);
-  return max_bytes - std::min(max_bytes, used_bytes + bound_first_round_bytes(k, dimension, 1));
-}
-
 std::vector<float> compute_tolerances(std::span<const double> weights, std::span<const double> costs,
                                       double distortion) {
   const auto cluster_count = static_cast<double>(costs.size());

@@ -30,9 +30,6 @@ std::uint64_t bound_refinement_bytes(std::size_t k, std::size_t dimension);
 // The same for a warm and a cold solution together.
 std::uint64_t bound_comparison_bytes(std::size_t k, std::size_t dimension);
 
-// Returns the byte limit with which one more refinement after `used_bytes` stays within that bound, or 0 if none does.
-std::uint64_t get_spare_byte_limit(std::size_t k, std::size_t dimension, std::uint64_t used_bytes);
-
 // Returns each cluster's permitted squared error, such that errors of that size in all centers raise the total cost by
 // the fraction `distortion`.
 std::vector<float> compute_tolerances(std::span<const double> weights, std::span<const double> costs,

@@ -53,7 +53,7 @@ TEST(RefinementTest, InitialCentersOnAPlateauOfWeakTopicsConverge) {
   const double planted_cost = compute_unweighted_cost(fresh.points, population.means);
   MemorySampler sampler(rows);
 
-  CoresetSolution solution = solve_coreset(sampler, {.k = kTopicCount}, {centers});
+  CoresetSolution solution = adapt_centers(sampler, {.k = kTopicCount}, centers).value();
   ASSERT_EQ(solution.mobility, Mobility::kSignificant);
   ASSERT_GT(compute_unweighted_cost(fresh.points, solution.solution.clusters.means), 1.012 * planted_cost);
   solution.mobility = Mobility::kAll;

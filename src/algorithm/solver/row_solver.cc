@@ -9,6 +9,7 @@
 
 #include "algorithm/clusters/center_arithmetic.h"
 #include "algorithm/solver/center_moves.h"
+#include "algorithm/solver/cost_comparison.h"
 #include "algorithm/solver/warm_start.h"
 #include "base/matrix_operations.h"
 #include "base/parallel.h"
@@ -22,28 +23,23 @@ constexpr double kMaxScaledMagnitude = 0x1p45;
 constexpr std::size_t kBlockRowCount = 4096;
 
 // The rows are all there is, so they also judge the warm start.
-Float64Matrix start_warm(WeightedView rows, Float64Matrix initial_centers, const SolverOptions& options) {
+Float64Matrix solve_warm(WeightedPoints rows, Float64Matrix initial_centers, const SolverOptions& options) {
   for (std::size_t center = 0; options.is_cosine && center < initial_centers.get_row_count(); ++center)
     normalize_center(initial_centers.get_row(center));
-  Float64Matrix centers;
-  const auto solve_cold = [&]() -> Float64MatrixView {
-    if (centers.get_row_count() == 0) centers = solve_kmeans(rows, options).clusters.means;
-    return centers;
-  };
-  if (std::optional<WarmSolution> warm =
-          try_warm_start(rows, rows, initial_centers, options, kMinRestartGain, solve_cold)) {
-    const auto refine_centers = [&](Float64MatrixView start, Mobility mobility) {
-      return refine_locally([&](const RowVisitor& visit) { visit(rows); }, Float64Matrix(start), mobility,
-                            options.is_cosine);
-    };
-    RefinedCenters refined = refine_centers(warm->solution.clusters.means, warm->mobility);
-    // try_warm_start() compared the cost at the clusters' means, and centers that stay in place cost more.
-    if (refined.estimated_cost > (1 + kMinRestartGain) * refine_centers(solve_cold(), Mobility::kNone).estimated_cost)
-      refined = refine_centers(refined.centers, Mobility::kAll);
-    return std::move(refined.centers);
+  Solution cold = solve_kmeans(rows, options);
+  std::optional<WarmSolution> warm = try_warm_start(rows, rows, initial_centers, options);
+  if (!warm) return std::move(cold.clusters.means);
+  std::vector<RowRole> roles(rows.weights.size(), RowRole::kCertain);
+  const CoresetSample sample{std::move(rows), std::move(roles)};
+  Float64Matrix centers = std::move(warm->solution.clusters.means);
+  // Centers that all move to their means keep more labels than the cold ones.
+  for (const Mobility mobility : {warm->mobility, Mobility::kAll}) {
+    RefinedCenters refined = refine_locally([&](const RowVisitor& visit) { visit(sample); }, std::move(centers),
+                                            mobility, options.is_cosine);
+    centers = std::move(refined.centers);
+    if (!compare_costs(refined.validated_cost, {.fitted_cost = cold.cost}).is_rival_better()) return centers;
   }
-  solve_cold();
-  return centers;
+  return std::move(cold.clusters.means);
 }
 
 }  // namespace
@@ -71,7 +67,7 @@ Float64Matrix solve_rows(WeightedPoints rows, const RowSolverOptions& options) {
   const SolverOptions solver_options{k, options.seed, max_magnitude, options.is_cosine};
   Float64Matrix centers = initial_centers.row_count == 0
                               ? solve_kmeans(rows, solver_options).clusters.means
-                              : start_warm(rows, scale_centers(initial_centers, scale), solver_options);
+                              : solve_warm(std::move(rows), scale_centers(initial_centers, scale), solver_options);
   scale_values(centers.get_mutable_view(), 1 / scale);
   return centers;
 }

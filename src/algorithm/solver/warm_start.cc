@@ -134,20 +134,10 @@ class WarmSearch {
   std::vector<RelocationEstimate> estimates_;
 };
 
-// Returns the cost after one iteration. Unlike the centers' own cost, it excludes their sampling error and their drift,
-// which refinement removes.
-double measure_cluster_cost(WeightedView rows, Float64MatrixView centers, bool is_cosine) {
-  Clustering clustering(rows, is_cosine);
-  clustering.update(centers);
-  return clustering.get_cost();
-}
-
 }  // namespace
 
 std::optional<WarmSolution> try_warm_start(WeightedView training, WeightedView held_out,
-                                           Float64MatrixView initial_centers, const SolverOptions& options,
-                                           std::optional<double> min_restart_gain,
-                                           const std::function<Float64MatrixView()>& solve_cold) {
+                                           Float64MatrixView initial_centers, const SolverOptions& options) {
   const std::size_t k = options.k;
   if (held_out.weights.empty() || list_distinct_rows(training.points, k + 1).get_row_count() <= k) return std::nullopt;
   Solution warm = WarmSearch(training, held_out, initial_centers, options).find_solution();
@@ -155,9 +145,6 @@ std::optional<WarmSolution> try_warm_start(WeightedView training, WeightedView h
   std::size_t changed_count = k;
   for (std::size_t center = 0; center < std::min(k, initial_centers.row_count); ++center)
     changed_count -= std::ranges::equal(initial_centers.get_row(center), warm.clusters.means.get_row(center)) ? 1 : 0;
-  if (min_restart_gain &&
-      warm.cost > (1 + *min_restart_gain) * measure_cluster_cost(held_out, solve_cold(), options.is_cosine))
-    return std::nullopt;
   return WarmSolution{std::move(warm), 2 * changed_count <= k ? Mobility::kSignificant : Mobility::kAll};
 }
 

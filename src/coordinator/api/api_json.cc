@@ -206,7 +206,8 @@ Json encode_result(const proto::JobResult& result) {
        {{"iteration_count", result.solver().iteration_count()},
         {"relocation_count", result.solver().relocation_count()},
         {"refinement_round_count", result.solver().refinement_round_count()},
-        {"is_warm_start_kept", result.solver().is_warm_start_kept()}}},
+        {"is_warm_start_kept", result.solver().is_warm_start_kept()},
+        {"is_cold_solved", result.solver().is_cold_solved()}}},
       {"accuracy", encode_accuracy(result.accuracy())}};
 }
 

@@ -12,8 +12,8 @@
 #include "algorithm/segments/constant_columns.h"
 #include "algorithm/segments/segment_matching.h"
 #include "algorithm/solver/coreset_solver.h"
+#include "algorithm/solver/recluster.h"
 #include "algorithm/solver/row_solver.h"
-#include "algorithm/solver/warm_start.h"
 #include "base/matrix_operations.h"
 #include "base/value_scale.h"
 #include "coordinator/results/result_reader.h"
@@ -28,13 +28,6 @@ namespace {
 // So many rows estimate a changed share of 0.1% to within a fifth.
 constexpr std::size_t kDriftRowCount = 30'000;
 constexpr std::size_t kDriftRowsPerCenter = 16;
-// The values of a stored coreset that are in memory at once.
-constexpr std::size_t kBatchValueCount = std::size_t{128} << 20;
-// Fitting all centers to a small coreset always seems to gain, and can lose 1% on the rows. The real gain was measured
-// at up to about a fifth of what merging adds to the source job's cost. These are the ratios to that cost above which
-// converging the merged centers, and solving from scratch, which overfits more, gain more than they lose.
-constexpr double kMinConvergenceCostRatio = 1.04;
-constexpr double kMinColdStartCostRatio = 1.08;
 // Rows agree in a column if their deviation is below this share of their distance from the earlier centers in it.
 constexpr double kMaxConstantDeviation = 0.01;
 
@@ -42,9 +35,7 @@ constexpr double kMaxConstantDeviation = 0.01;
 class ScaledCoreset final : public CoresetSampler {
  public:
   ScaledCoreset(BlobReader& blobs, const proto::JobSetup& job)
-      : reader_(open_result(blobs)),
-        dimension_(job.dimension()),
-        value_scale_(compute_value_scale(job.max_magnitude())) {}
+      : reader_(open_result(blobs)), value_scale_(compute_value_scale(job.max_magnitude())) {}
 
   [[nodiscard]] double get_value_scale() const { return value_scale_; }
   [[nodiscard]] std::uint64_t get_row_count() const override { return reader_->get_row_count(); }
@@ -55,31 +46,8 @@ class ScaledCoreset final : public CoresetSampler {
     return sample;
   }
 
-  // Visits each row once. The union of samples would also have the anchors that stand in for their missing rows.
-  void visit_rows(const RowVisitor& visit) {
-    for (std::size_t end_part = 0; end_part < reader_->get_part_count();) {
-      const std::size_t first_part = end_part;
-      WeightedPoints rows;
-      std::vector<std::size_t> first_rows;
-      while (end_part < reader_->get_part_count() && rows.weights.size() * dimension_ < kBatchValueCount) {
-        first_rows.push_back(rows.weights.size());
-        rows.weights.append_range(reader_->decode_weights(end_part++));
-      }
-      rows.points = Matrix(rows.weights.size(), dimension_);
-      run_parallel(first_rows.size(), [&](std::size_t index) {
-        reader_->decode_part(first_part + index)([&](MatrixView slice) {
-          copy_rows(slice, rows.points.get_mutable_view().slice_rows(first_rows[index], slice.row_count));
-          first_rows[index] += slice.row_count;
-        });
-      });
-      scale_values(rows.points.get_mutable_view(), value_scale_);
-      if (!rows.weights.empty()) visit(rows);
-    }
-  }
-
  private:
   std::unique_ptr<ResultReader> reader_;
-  std::size_t dimension_;
   double value_scale_;
 };
 
@@ -131,13 +99,6 @@ Float64Matrix align_constant_columns(Float64MatrixView centers, const proto::Row
 WeightedPoints read_drift_sample(CoresetSampler& coreset, std::size_t k) {
   const std::size_t row_count = std::max(kDriftRowCount, kDriftRowsPerCenter * k);
   return coreset.read_sample(0, choose_sample_fraction(coreset.get_row_count(), row_count));
-}
-
-// Returns the share of the cost under `centers` that belongs to rows with another label under `previous`.
-double measure_changed_cost_share(WeightedPoints rows, Float64MatrixView previous, Float64MatrixView centers) {
-  const Assignment assignment = find_nearest_centers(rows.points, centers);
-  for (std::size_t row = 0; row < rows.weights.size(); ++row) rows.weights[row] *= assignment.costs[row];
-  return measure_changed_share(rows, previous, centers);
 }
 
 // Returns the mean squared distance of a row from its center, or 0 for centers from a file.
@@ -260,58 +221,20 @@ proto::JobResult recluster_coreset(JobOperation& operation, const proto::JobSetu
   ScaledCoreset coreset(source.coreset_blobs, job);
   const SolverOptions options = make_solver_options(job);
   const double value_scale = coreset.get_value_scale();
-  const auto refine_solution = [&](const CoresetSolution& solution) {
-    return refine_locally([&](const RowVisitor& visit) { coreset.visit_rows(visit); }, solution.solution.clusters.means,
-                          solution.mobility, options.is_cosine);
-  };
-  const auto unscale_cost = [&](double cost) {
-    return cost * (result.transform().should_normalize() ? 0.5 : 1) / value_scale / value_scale;
-  };
-  // The merged centers have no labels to protect, so any gain replaces them.
-  const InitialCenters merged{.centers = merge_source_centers(source, options, value_scale), .min_restart_gain = 0};
-  CoresetSolution start = solve_coreset(coreset, options, merged);
-  RefinedCenters refined = refine_solution(start);
-  // A warm start competes with this cost, since the overfit of the other candidates would reject a good one.
-  const double reference_cost = refined.estimated_cost;
-  const bool is_merge_kept = start.is_warm;
-  const auto try_candidate = [&](std::optional<CoresetSolution> candidate) {
-    if (!candidate) return;
-    RefinedCenters candidate_refined = refine_solution(*candidate);
-    if (candidate_refined.estimated_cost >= refined.estimated_cost) return;
-    start = std::move(*candidate);
-    refined = std::move(candidate_refined);
-  };
-  const double source_cost = source.result.estimated_cost();
-  if (merged.centers.get_row_count() == options.k &&
-      unscale_cost(reference_cost) > kMinConvergenceCostRatio * source_cost)
-    try_candidate(converge_centers(coreset, options, merged.centers));
-  if (is_merge_kept && unscale_cost(reference_cost) > kMinColdStartCostRatio * source_cost)
-    try_candidate(solve_coreset(coreset, options, {}));
+  const double cost_scale = (result.transform().should_normalize() ? 2 : 1) * value_scale * value_scale;
+  ReclusterStarts starts{merge_source_centers(source, options, value_scale), cost_scale * result.estimated_cost()};
   if (warm_start != nullptr) {
-    const InitialCenters initial{
-        .centers = align_constant_columns(convert_centers(*warm_start, result.transform()), result.transform(),
-                                          compute_center_moments(source.centers, source.result), value_scale)};
-    CoresetSolution warm = solve_coreset(coreset, options, initial);
-    if (warm.is_warm) {
-      RefinedCenters warm_refined = refine_solution(warm);
-      // With Mobility::kAll the centers overfit the coreset, in proportion to the cost of the rows that they relabel.
-      const bool has_stable_labels =
-          warm.mobility != Mobility::kAll || measure_changed_cost_share(read_drift_sample(coreset, options.k),
-                                                                        initial.centers, warm_refined.centers) < 0.5;
-      if (has_stable_labels && warm_refined.estimated_cost <= (1 + kMinRestartGain) * reference_cost) {
-        start = std::move(warm);
-        refined = std::move(warm_refined);
-        result.mutable_solver()->set_is_warm_start_kept(true);
-      }
-    }
+    starts.warm_centers = align_constant_columns(convert_centers(*warm_start, result.transform()), result.transform(),
+                                                 compute_center_moments(source.centers, source.result), value_scale);
   }
+  RefineOutcome outcome = recluster_rows(coreset, options, job.dimension(), starts);
+  RefinedCenters& refined = outcome.clusters;
 
   result.mutable_cluster_sizes()->Assign(refined.weights.begin(), refined.weights.end());
-  result.set_estimated_cost(unscale_cost(refined.estimated_cost));
+  result.set_estimated_cost(refined.estimated_cost / cost_scale);
   if (job.k() < result.exact_fit().center_count())
     check_rounding_cost(job, result.exact_fit().rounding_cost(), result.estimated_cost());
-  result.mutable_solver()->set_iteration_count(start.solution.iteration_count);
-  result.mutable_solver()->set_relocation_count(start.solution.relocation_count);
+  *result.mutable_solver() = outcome.statistics;
   scale_values(refined.centers.get_mutable_view(), 1 / value_scale);
   if (warm_start != nullptr) {
     const double noise_cost = result.accuracy().distortion() * compute_mean_cost(result) * value_scale * value_scale;

@@ -14,6 +14,7 @@
 #include "coordinator/relay_client/site_reports.h"
 #include "coordinator/steps/assign_step.h"
 #include "coordinator/steps/center_steps.h"
+#include "coordinator/steps/refine_step.h"
 #include "coordinator/steps/reservoir_steps.h"
 #include "coordinator/steps/summary_steps.h"
 
@@ -88,6 +89,10 @@ proto::JobResult cluster_rows(JobOperation& operation, RegionClients& regions, s
   initial_centers.is_final =
       sources.is_warm_start_final && sources.warm_start->result.solver().refinement_round_count() > 0 &&
       decode_transform(sources.warm_start->result.transform(), job.dimension()).origin == column_transform.origin;
+  if (outcome.new_weight_share) {
+    initial_centers.baseline = load_baseline(sources.plan_source->result, sources.plan_source->coreset_blobs);
+    initial_centers.new_weight_share = *outcome.new_weight_share;
+  }
   proto::JobResult result = summarize_reservoirs(operation, regions,
                                                  {job, transform, sources, initial_centers, steps.get_shared_centers(),
                                                   steps.get_anchor_predictions(), decoded_parts},

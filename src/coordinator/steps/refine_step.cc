@@ -1,20 +1,24 @@
 #include "coordinator/steps/refine_step.h"
 
+#include <algorithm>
+
 #include "base/message.h"
+#include "coordinator/results/stored_parts.h"
+#include "coordinator/steps/solve_step.h"
 
 namespace coreset {
 namespace {
 
-constexpr std::uint32_t kLikelyWarmRoundCount = 2;
+constexpr const char* kBaselineKey = "baseline";
 
 }  // namespace
 
-RefineOutcome run_refine_step(JobOperation& operation, const RegionClients& regions, const proto::JobSetup& job,
-                              const proto::CenterCandidates& candidates, MatrixView shared_centers,
-                              OverfitBound overfit_bound,
-                              const std::function<void(Float64MatrixView)>& propose_partition) {
-  const auto run_round = [&](const CenterRefinement& refinement, std::uint32_t round) {
-    if (refinement.is_warm() && round < kLikelyWarmRoundCount) propose_partition(refinement.get_partition_centers());
+RefineOutcome run_refine_step(JobOperation& operation, const RegionClients& regions, CoresetSampler& sampler,
+                              const proto::CenterSolution& solution, const RefineRequest& request) {
+  const proto::JobSetup& job = request.job;
+  ChoiceSteps steps;
+  steps.run_round = [&](const CenterRefinement& refinement, std::uint32_t round) {
+    if (refinement.is_warm() && round == 0) request.propose_partition(refinement.get_partition_centers());
     proto::RelayLogEntry entry;
     *entry.mutable_centers() = refinement.get_update();
     for (const auto& region : regions) region->append_entry(entry);
@@ -27,12 +31,31 @@ RefineOutcome run_refine_step(JobOperation& operation, const RegionClients& regi
     }
     return replies;
   };
+  steps.solve_cold = [&] { return solve_cold(operation, job, sampler, request.is_complete); };
+  steps.run_both = [&](const std::function<void(std::size_t)>& task) {
+    run_concurrently(operation.dependencies.runtime, 2, 2,
+                     [&](std::size_t index) { operation.run_task([&] { task(index); }); });
+  };
   operation.progress.start_step("refine");
   const RefinementOptions options{job.dimension(), regions.size(), job.epsilon(), job.has_unit_centers(),
-                                  shared_centers};
-  RefineOutcome chosen = choose_centers(candidates, options, overfit_bound, run_round);
+                                  request.shared_centers};
+  RefineOutcome chosen = choose_centers(sampler, solution, request.initial, make_solver_options(job), options, steps);
   operation.progress.finish_step("refine");
   return chosen;
+}
+
+std::optional<proto::ChallengerBaseline> load_baseline(const proto::JobResult& result, BlobReader& blobs) {
+  if (!std::ranges::contains(result.blob_keys(), kBaselineKey)) return std::nullopt;
+  return parse_message<proto::ChallengerBaseline>(load_required_blob(blobs, kBaselineKey));
+}
+
+void store_baseline(JobContext& context, const RefineOutcome& outcome, const InitialCenters& initial,
+                    proto::JobResult& result) {
+  const auto& baseline = outcome.statistics.is_cold_solved() ? outcome.baseline : initial.baseline;
+  if (!baseline) return;
+  result.add_blob_keys(kBaselineKey);
+  if (!outcome.statistics.is_cold_solved() && !context.link_blobs({kBaselineKey}).empty()) return;
+  context.store_blob(kBaselineKey, baseline->SerializeAsString());
 }
 
 }  // namespace coreset

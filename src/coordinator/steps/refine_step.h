@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 
 #include "algorithm/solver/center_choice.h"
 #include "base/matrix.h"
@@ -9,12 +10,26 @@
 
 namespace coreset {
 
-// Runs choose_centers() over the regions' reservoirs. Each round has a checkpoint. `shared_centers` has the initial
-// centers of a warm job, as every relay has decoded them. `propose_partition` receives the partition centers before
-// each round that is likely to give the result.
+struct RefineRequest {
+  const proto::JobSetup& job;
+  const InitialCenters& initial;
+  // The initial centers of a warm job, as every relay has decoded them.
+  MatrixView shared_centers;
+  bool is_complete = false;  // As for solve_cold().
+  // Receives the partition centers of a warm solution before its first round.
+  std::function<void(Float64MatrixView)> propose_partition;
+};
+
+// Runs choose_centers() for the result of run_solve_step(), over the regions' reservoirs. Each round has a checkpoint.
 [[nodiscard]] RefineOutcome run_refine_step(JobOperation& operation, const RegionClients& regions,
-                                            const proto::JobSetup& job, const proto::CenterCandidates& candidates,
-                                            MatrixView shared_centers, OverfitBound overfit_bound,
-                                            const std::function<void(Float64MatrixView)>& propose_partition);
+                                            CoresetSampler& sampler, const proto::CenterSolution& solution,
+                                            const RefineRequest& request);
+
+// Returns the baseline that the done job with `result` and `blobs` has stored, if any.
+[[nodiscard]] std::optional<proto::ChallengerBaseline> load_baseline(const proto::JobResult& result, BlobReader& blobs);
+
+// Stores the baseline of `outcome`, or else that of `initial`, and lists it in `result`.
+void store_baseline(JobContext& context, const RefineOutcome& outcome, const InitialCenters& initial,
+                    proto::JobResult& result);
 
 }  // namespace coreset

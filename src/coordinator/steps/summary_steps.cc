@@ -129,18 +129,18 @@ proto::JobResult summarize_reservoirs(JobOperation& operation, RegionClients& re
   std::optional<CoresetTransfer> transfer(std::in_place, operation, regions, inputs.decoded_parts,
                                           planner.get_request());
   std::optional<CalibrateStep> calibration(std::in_place, operation, *transfer);
-  const OverfitBound overfit_bound = bound_overfit(planner.get_any_plan().explained_share(),
-                                                   reservoirs.reservoir_row_count, reservoirs.row_count, plan.k);
   RefineOutcome refined;
   operation.run_task([&] {
-    refined = run_refine_step(
-        operation, regions, job, run_solve_step(operation, job, *transfer, initial_centers, is_complete),
-        inputs.shared_centers, overfit_bound, [&](Float64MatrixView centers) { calibration->start_labeling(centers); });
+    refined = run_refine_step(operation, regions, *transfer,
+                              run_solve_step(operation, job, *transfer, initial_centers, is_complete),
+                              {job, initial_centers, inputs.shared_centers, is_complete,
+                               [&](Float64MatrixView centers) { calibration->start_labeling(centers); }});
   });
   const RefinedCenters& clusters = refined.clusters;
 
   proto::JobResult result;
   *result.mutable_solver() = refined.statistics;
+  store_baseline(operation.dependencies.context, refined, initial_centers, result);
   proto::AccuracyCheck accuracy = estimate_accuracy(*transfer, clusters.estimated_cost);
   while (!(accuracy.estimated_error() <= plan.epsilon)) {
     if (is_complete || accuracy.attempt_count() == kMaxAttemptCount) {
@@ -165,19 +165,20 @@ proto::JobResult summarize_reservoirs(JobOperation& operation, RegionClients& re
   }
   *result.mutable_accuracy() = accuracy;
 
-  calibration->start_labeling(clusters.partition_centers);
+  const RefinedCenters& target = refined.first_round ? *refined.first_round : clusters;
+  calibration->start_labeling(target.partition_centers);
   const double total_weight = reservoirs.total_weight;
   Float64Matrix centers;
   operation.run_task([&] {
     centers = finish_centers(operation, job, inputs.transform, inputs.sources.warm_start, clusters, *transfer,
                              transfer->get_delivered_error().noise_cost / total_weight, result);
   });
-  LabeledCoreset coreset = calibration->finish_labeling(clusters.partition_centers);
+  LabeledCoreset coreset = calibration->finish_labeling(target.partition_centers);
   transfer->wait_for_parts();
   if (accuracy.attempt_count() == 1) *result.mutable_reuse() = transfer->count_reused_rows();
   keep_headers(*transfer, regions, result);
   const Calibration factors = is_complete ? coreset.moments.normalize_weights(total_weight)
-                                          : coreset.moments.calibrate_clusters(clusters, total_weight);
+                                          : coreset.moments.calibrate_clusters(target, total_weight);
   run_store_step(operation, job, std::move(coreset), factors, clusters, centers, result);
   return result;
 }

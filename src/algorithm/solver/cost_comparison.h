@@ -1,0 +1,28 @@
+#pragma once
+
+#include "algorithm/clusters/validation.h"
+#include "algorithm/coreset/coreset_sampler.h"
+#include "kernels/nearest/center_index.h"
+
+// The one comparison of two solutions, in jobs, recluster jobs and fits in memory.
+namespace coreset {
+
+// Returns the rows that a solver may fit, with weights that stand for the whole sample.
+WeightedPoints remove_validation_rows(CoresetSample sample);
+
+// Takes the rows that are not certain to be a negligible share of all rows.
+ValidatedCost sum_coreset_costs(const CoresetSample& sample, const Assignment& assignment);
+
+// Both members are fractions of the rival's cost.
+struct CostComparison {
+  // Whether the gain is worth the incumbent's stable labels, and is not sampling noise.
+  [[nodiscard]] bool is_rival_better() const;
+
+  double gain = 0;
+  double standard_error = 0;
+};
+
+// Both costs were measured on the same rows.
+CostComparison compare_costs(const ValidatedCost& incumbent, const ValidatedCost& rival);
+
+}  // namespace coreset
