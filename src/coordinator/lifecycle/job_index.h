@@ -31,7 +31,7 @@ struct JobSummary {
   std::string coreset_source_job_id;
   std::string coreset_job_id;
   std::string plan_source_job_id;
-  // Equal for jobs of which a later one replaces an earlier one's slices. 0 unless relays may have slices of the job.
+  // Covers the plan's parameters and the excluded sites. 0 unless relays may have slices of the job.
   std::uint64_t series_checksum = 0;
   std::uint64_t row_count = 0;
   // Equal for similar jobs. 0 unless the job is done and has region shares.

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <map>
 #include <ranges>
 #include <set>
 
@@ -13,8 +14,16 @@ namespace {
 
 // Bounds the files that single jobs leave at the relays, and the size of a release request.
 constexpr std::size_t kMaxRetainedFinishedJobCount = 32;
+// Per series, so that a cold job beside a chain of nights does not remove the chain's files.
+constexpr std::size_t kMaxChainCount = 3;
 // Bridges a weekend without new partitions.
 constexpr std::size_t kRecentPlanSourceCount = 4;
+
+// The catalog has a deletion before the job store does.
+bool is_deleted(const CatalogState& state, const JobSummary& job) {
+  const JobPin* pin = state.find_job(job.job_id);
+  return job.is_deleted || (pin != nullptr && pin->is_deleted);
+}
 
 }  // namespace
 
@@ -51,17 +60,18 @@ bool has_purged_lineage(const CatalogState& state, const JobIndex& job_index, co
 
 std::vector<std::string> list_retained_jobs(const CatalogState& state, const JobIndex& job_index) {
   std::vector<std::string> job_ids;
-  std::set<std::uint64_t> replaced_series{0};
+  std::set<std::pair<std::uint64_t, std::string>> replaced_jobs;
+  std::map<std::uint64_t, std::size_t> done_job_counts;
   for (std::size_t finished_job_count = 0; const JobSummary* job : job_index.list_jobs()) {
-    // The catalog has a deletion before the job store does.
-    const auto is_deleted = [&] {
-      const JobPin* pin = state.find_job(job->job_id);
-      return job->is_deleted || (pin != nullptr && pin->is_deleted);
-    };
     if (is_final_state(job->state)) {
-      if (replaced_series.contains(job->series_checksum) || is_deleted()) continue;
+      if (job->series_checksum == 0) continue;
+      const bool is_done = job->state == proto::JOB_STATE_DONE;
+      const bool is_replaced = replaced_jobs.erase({job->series_checksum, job->job_id}) > 0;
+      if (is_done) replaced_jobs.emplace(job->series_checksum, job->plan_source_job_id);
+      std::size_t& done_job_count = done_job_counts[job->series_checksum];
+      if (is_replaced || done_job_count >= (is_done ? kMaxChainCount : 1) || is_deleted(state, *job)) continue;
       if (++finished_job_count > kMaxRetainedFinishedJobCount) continue;
-      if (job->state == proto::JOB_STATE_DONE) replaced_series.insert(job->series_checksum);
+      done_job_count += is_done ? 1 : 0;
     }
     if (!has_purged_lineage(state, job_index, job->job_id)) job_ids.push_back(job->job_id);
   }

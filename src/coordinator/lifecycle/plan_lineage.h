@@ -19,8 +19,9 @@ namespace coreset {
 // Returns whether a job of the lineage of `job_id` has selected a purged partition, or may have.
 [[nodiscard]] bool has_purged_lineage(const CatalogState& state, const JobIndex& job_index, const std::string& job_id);
 
-// Returns the unfinished jobs, and the recent jobs whose slices a later job is likely to use: those that no later done
-// job of their series has replaced. Omits deleted jobs and those with a purged lineage.
+// Returns the unfinished jobs, and the recent ones whose slices a later job is likely to use: of each series, a few
+// done jobs that have no successor in it, and the jobs that ended without a result since. Omits deleted jobs and those
+// with a purged lineage.
 [[nodiscard]] std::vector<std::string> list_retained_jobs(const CatalogState& state, const JobIndex& job_index);
 
 // Returns the newest few jobs of the lineage of `job_id`, without itself and the deleted ones.

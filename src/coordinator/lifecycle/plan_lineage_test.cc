@@ -138,6 +138,21 @@ TEST_F(PlanLineageTest, RelayKeepsTheFilesOfTheNewestJobOfEachSeriesUntilItsDele
   EXPECT_TRUE(has_file(other_id, "other"));
 }
 
+TEST_F(PlanLineageTest, ColdJobsReplaceEachOtherButNotAChainBesideThem) {
+  std::vector<std::string> cold_ids;
+  std::string night_id;
+  for (int night = 0; night < 3; ++night) {
+    const std::string previous_id = std::exchange(night_id, run_night(night_id));
+    write_file(night_id, night_id);
+    cold_ids.push_back(run_night());
+    write_file(cold_ids.back(), cold_ids.back());
+    EXPECT_TRUE(has_file(night_id, night_id));
+    EXPECT_FALSE(has_file(night_id, previous_id));
+  }
+  EXPECT_FALSE(has_file(night_id, cold_ids[0]));
+  EXPECT_TRUE(has_file(night_id, cold_ids[1]));
+}
+
 TEST_F(PlanLineageTest, PurgeIsPendingUntilEachRelayAndSiteHasAnswered) {
   const std::string clean_id = run_job(make_parameters(4)).specification().job_id();
   cluster.ingest_rows("east/0", 5, "day");
