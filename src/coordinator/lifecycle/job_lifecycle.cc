@@ -255,13 +255,22 @@ Locked<JobIndex> JobLifecycle::lock_job_index() {
   return job_index_.lock();
 }
 
+Locked<JobIndex> JobLifecycle::lock_partial_job_index() {
+  try {
+    return lock_job_index();
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::kDataLoss) throw;
+    return job_index_.lock();
+  }
+}
+
 std::vector<std::string> JobLifecycle::list_jobs_with_samples(const std::string& dataset,
                                                               const std::set<std::string>& reader_job_ids) {
   return lock_job_index()->list_jobs_with_samples(dataset, reader_job_ids);
 }
 
 proto::CacheRetention JobLifecycle::compute_cache_retention() {
-  const Locked<JobIndex> job_index = lock_job_index();
+  const Locked<JobIndex> job_index = lock_partial_job_index();
   const auto state = catalog_.read_state();
   proto::CacheRetention retention;
   retention.set_epoch(store_.get_epoch());

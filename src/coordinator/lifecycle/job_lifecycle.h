@@ -138,6 +138,8 @@ class JobLifecycle {
 
   // Reads every record on its first call, which delays no write. Do not call it under write_mutex_.
   Locked<JobIndex> lock_job_index();
+  // Likewise, but lacks the records that damage to the job store's table hides.
+  Locked<JobIndex> lock_partial_job_index();
 
   // These require write_mutex_.
   void load_jobs_locked();

@@ -156,7 +156,7 @@ std::string JobLifecycle::choose_plan_source(ActiveJob& job, const proto::JobRec
         describe_plan_parameters(record.specification())) {
       return;
     }
-    const Locked<JobIndex> job_index = lock_job_index();
+    const Locked<JobIndex> job_index = lock_partial_job_index();
     can_inherit = !has_purged_lineage(*catalog_.read_state(), *job_index, start_job_id);
   });
   return can_inherit ? start_job_id : std::string();

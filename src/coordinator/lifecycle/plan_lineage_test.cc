@@ -153,6 +153,16 @@ TEST_F(PlanLineageTest, ColdJobsReplaceEachOtherButNotAChainBesideThem) {
   EXPECT_TRUE(has_file(night_id, cold_ids[1]));
 }
 
+TEST_F(PlanLineageTest, UnreadableOldRecordNeitherFailsANightNorBlocksItsRelease) {
+  const std::string old_id = run_night();
+  const std::string first_id = run_night();
+  database.run_transaction(Access::kWrite, [&](Transaction& transaction) {
+    transaction.execute("UPDATE jobs SET checksum = 0, sequence = 0.5 WHERE job_id = $1", {old_id});
+  });
+  restart_coordinator();
+  EXPECT_TRUE(store->get_job(run_night(first_id)).is_released());
+}
+
 TEST_F(PlanLineageTest, PurgeIsPendingUntilEachRelayAndSiteHasAnswered) {
   const std::string clean_id = run_job(make_parameters(4)).specification().job_id();
   cluster.ingest_rows("east/0", 5, "day");

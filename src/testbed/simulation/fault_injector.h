@@ -55,6 +55,9 @@ class FaultInjector {
   // Whether the site lost power or changed disks after a release was sent to it, which may restore labels.
   [[nodiscard]] bool may_have_restored_files(const std::string& site) const { return restarted_nodes_.contains(site); }
 
+  // Counts and traces a fault, also one that the caller injects itself.
+  void record_fault(const std::string& name, const std::string& node);
+
  private:
   struct Trigger {
     std::string point;
@@ -63,7 +66,6 @@ class FaultInjector {
   };
 
   void add_trigger(const EventCounts& point_counts, const std::string& prefix, std::function<void(Process&)> action);
-  void record_fault(const std::string& name, const std::string& node);
   // Runs `end_outage` in a task after a random duration, or with `is_permanent` in restore_nodes. It also ends
   // as soon as `is_needed`, if that is set.
   void start_outage(bool is_permanent, std::function<void()> end_outage, std::function<bool()> is_needed = {});

@@ -53,7 +53,7 @@ class NightRun {
         cluster_(scheduler_, workload_),
         faults_(scheduler_, cluster_, report_.events),
         checker_(cluster_, faults_, report_),
-        stores_(scheduler_, cluster_, checker_, report_.events),
+        stores_(scheduler_, cluster_, checker_, faults_),
         has_replicas_(draw_fault(0.6)) {
     cluster_.get_network().set_hooks(
         {.choose_fault = std::bind_front(&FaultInjector::choose_message_fault, &faults_),

@@ -20,11 +20,11 @@ std::vector<std::filesystem::path> list_slice_files(MemoryFileSystem& disk) {
 }  // namespace
 
 RelayStores::RelayStores(Scheduler& scheduler, SimulatedCluster& cluster, InvariantChecker& checker,
-                         EventCounts& events)
+                         FaultInjector& faults)
     : scheduler_(scheduler),
       cluster_(cluster),
       checker_(checker),
-      events_(events),
+      faults_(faults),
       relays_(cluster.get_workload().config.list_nodes()) {
   std::erase_if(relays_, [](const NodeConfig* node) { return node->role != NodeRole::kRelay; });
 }
@@ -37,8 +37,7 @@ void RelayStores::damage_stores() {
     const std::vector<std::filesystem::path> paths = list_slice_files(process.get_disk());
     const std::uint64_t fault = random.draw_index(2 * kFaults.size());
     if (fault >= kFaults.size() || paths.empty()) continue;
-    ++events_[fmt::format("fault: {}", kFaults.at(fault))];
-    scheduler_.record_event(fmt::format("FAULT {} at {}", kFaults.at(fault), relay->name));
+    faults_.record_fault(kFaults.at(fault), relay->name);
     MemoryFileSystem disk = process.get_disk();
     for (const std::filesystem::path& path : paths) {
       std::string bytes = read_whole_file(disk, path);
@@ -63,8 +62,7 @@ void RelayStores::damage_stores() {
 
 void RelayStores::fill_disk() {
   const std::string& relay = relays_[scheduler_.get_random().draw_index(relays_.size())]->name;
-  ++events_["fault: full relay disk"];
-  scheduler_.record_event(fmt::format("FAULT full disk at {}", relay));
+  faults_.record_fault("full relay disk", relay);
   cluster_.get_server(relay).set_disk_full(true);
   scheduler_.start_task([this, &relay] {
     scheduler_.sleep_for(scheduler_.draw_delay(kMaxFullDiskTime));

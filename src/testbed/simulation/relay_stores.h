@@ -11,7 +11,7 @@ namespace coreset {
 class RelayStores {
  public:
   // The references must outlive the object.
-  RelayStores(Scheduler& scheduler, SimulatedCluster& cluster, InvariantChecker& checker, EventCounts& events);
+  RelayStores(Scheduler& scheduler, SimulatedCluster& cluster, InvariantChecker& checker, FaultInjector& faults);
 
   // Between jobs, restarts some relays on a disk with files that are removed, overwritten or swapped, and truncates
   // files under others.
@@ -31,7 +31,7 @@ class RelayStores {
   Scheduler& scheduler_;
   SimulatedCluster& cluster_;
   InvariantChecker& checker_;
-  EventCounts& events_;
+  FaultInjector& faults_;
   std::vector<const NodeConfig*> relays_;
 };
 
