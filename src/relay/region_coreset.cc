@@ -54,7 +54,8 @@ RowAttributes RegionCoreset::list_attributes(std::span<const std::size_t> select
     const SelectedRow& row = selection_.rows[index];
     attributes.labels.push_back(anchored_.anchors.assignment.labels[row.reservoir_index]);
     attributes.weights.push_back(row.weight);
-    attributes.strata.push_back(get_stratum(anchored_.reservoir, row.reservoir_index, row.is_priority));
+    attributes.strata.push_back(
+        get_stratum(anchored_.reservoir, row.reservoir_index, row.is_priority, row.is_subsampled));
   }
   return attributes;
 }

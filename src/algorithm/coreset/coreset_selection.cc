@@ -230,7 +230,7 @@ CoresetSelection CoresetSelector::select_rows(const proto::CoresetPlan& plan, co
       if (reservoir_.relative_keys[row] > rounded_probability) continue;
       const RowPrecision precision =
           quantizer.choose_precision(dither_seed, plan.row_noise_cost() / (base_weight / probability));
-      chunk.rows.push_back({static_cast<std::uint32_t>(row), precision, is_priority, weight});
+      chunk.rows.push_back({static_cast<std::uint32_t>(row), precision, is_priority, weight, probability < 1});
 
       const double counted_weight = is_priority ? reservoir_.weights[row] : weight;
       const double term = counted_weight * get_sensitivity(row);

@@ -21,6 +21,8 @@ struct SelectedRow {
   bool is_priority = false;
   // Excludes the factors of its cell and its anchor.
   double weight = 0;
+  // Whether it was selected with a probability below 1.
+  bool is_subsampled = false;
 };
 
 struct CoresetSelection {

@@ -44,9 +44,9 @@ std::vector<float> match_anchor_weights(std::span<const SampledPart> parts, std:
 
 }  // namespace
 
-std::uint32_t get_stratum(const Reservoir& reservoir, std::size_t row, bool is_priority) {
+std::uint32_t get_stratum(const Reservoir& reservoir, std::size_t row, bool is_priority, bool is_subsampled) {
   if (is_priority) return 2 * reservoir.cells[row] + (reservoir.relative_variances[row] > 0 ? 1 : 0);
-  return is_certain_row(reservoir.relative_variances[row], reservoir.sample_counts[row]) ? 0 : 1;
+  return !is_subsampled && is_certain_row(reservoir.relative_variances[row], reservoir.sample_counts[row]) ? 0 : 1;
 }
 
 std::vector<double> list_stratum_factors(const proto::CellFactors& cell_factors) {

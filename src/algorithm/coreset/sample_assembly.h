@@ -16,7 +16,7 @@
 namespace coreset {
 
 // Returns the row's entry of RowAttributes::strata.
-std::uint32_t get_stratum(const Reservoir& reservoir, std::size_t row, bool is_priority);
+std::uint32_t get_stratum(const Reservoir& reservoir, std::size_t row, bool is_priority, bool is_subsampled);
 std::vector<double> list_stratum_factors(const proto::CellFactors& cell_factors);
 
 // One region's factors in one job.
