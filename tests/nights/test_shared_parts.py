@@ -107,3 +107,24 @@ def test_slices_that_lose_a_partition_and_new_plans_reuse_their_rows(nights):
     assert second.report["plan"]["is_inherited"]
     assert get_reused_share(second) > 0.999
     assert get_reused_share(cold) > 0.6
+
+
+def test_inherited_coreset_is_enlarged_for_a_cluster_that_its_anchors_lack_and_the_next_night_plans_anew(nights):
+    partitions = nights.select_partitions(1)
+    random = np.random.default_rng(0)
+    rows = np.load(partitions[min(partitions)][0] / "rows.npy")
+    first = nights.runner.run_night(nights.select_partitions(0), None, k=2 * DAY_SHAPE.k)
+    row_cost = first.report["estimated_cost"] / first.weights.sum()
+    center = first.centers[0] + np.sqrt(3 * row_cost / DAY_SHAPE.dimension) * random.choice(
+        [-1, 1], DAY_SHAPE.dimension
+    )
+    for paths in partitions.values():
+        np.save(paths[-1] / "rows.npy", (center + 0.01 * random.normal(size=rows.shape)).astype(np.float32))
+
+    second = nights.runner.run_night(partitions, first, k=2 * DAY_SHAPE.k)
+    third = nights.runner.run_night(nights.select_partitions(2), second, k=2 * DAY_SHAPE.k)
+
+    assert second.report["plan"]["is_inherited"], second.report["plan"]
+    assert second.report["accuracy"]["attempt_count"] == 2, second.report["accuracy"]
+    assert second.report["accuracy"]["estimated_error"] <= 0.05
+    assert "enlarge" in third.report["plan"]["renewal_reason"]

@@ -26,6 +26,9 @@ constexpr std::size_t kMaxCenterSizeRatio = 4;
 constexpr int kMaxCenterEntryCount = 64;
 
 proto::StoredPlan load_plan(const SourceJob& source) {
+  // Otherwise each enlargement would raise the size to which later coresets are compared.
+  if (source.result.plan().is_inherited() && source.result.accuracy().attempt_count() > 1)
+    throw StalePlan("the warm-start job had to enlarge the coreset of its inherited plan");
   std::optional<std::string> blob;
   try {
     blob = source.coreset_blobs.load_blob(kPlanKey);
