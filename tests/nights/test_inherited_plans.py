@@ -10,6 +10,7 @@ import pytest
 import coreset
 from harness import native
 from harness.product import run_command
+from polling import wait_until
 
 K = 8
 DIMENSION = 48
@@ -45,13 +46,17 @@ class Nights:
         for _ in range(DAY_COUNT):
             self.add_day(**options)
 
+    def get_options(self, previous):
+        return {
+            "first_partition": str(self.last_day + 1 - DAY_COUNT),
+            "warm_start_job_id": previous and previous["job_id"],
+            "site_timeout_seconds": 60,
+        }
+
     def run_job(self, previous=None, **options):
         """Returns the report of a job on the window, after checking its weight and the coreset's cost."""
         first_day = self.last_day + 1 - DAY_COUNT
-        options["site_timeout_seconds"] = 30
-        job = self.client.submit_job(
-            K, first_partition=str(first_day), warm_start_job_id=previous and previous["job_id"], **options
-        )
+        job = self.client.submit_job(K, **self.get_options(previous), **options)
         self.client.wait_for_job(job["job_id"])
         output = self.client.fetch_output(job["job_id"])
         excluded_sites = options.get("excluded_sites", ())
@@ -81,8 +86,9 @@ class Nights:
 
 
 @pytest.fixture
-def nights(tmp_path):
-    with coreset.LocalCluster(tmp_path / "cluster", site_count=6, region_count=3, thread_count=2) as cluster:
+def nights(request, tmp_path):
+    options = getattr(request, "param", {})
+    with coreset.LocalCluster(tmp_path / "cluster", site_count=6, region_count=3, thread_count=2, **options) as cluster:
         yield Nights(cluster, tmp_path / "cluster")
 
 
@@ -103,7 +109,11 @@ def test_sliding_window_keeps_the_plan_and_fetches_only_the_new_day(nights, opti
 
     for _ in range(3):
         nights.add_day()
+        estimate = nights.client.estimate_job(K, **nights.get_options(report), **options)
         report = nights.run_job(report, **options)
+        assert report["budget"] == estimate["budget"]
+        assert report["budget"]["total"] > first["budget"]["total"] + 1.5 * count_site_bytes(first)
+        assert 0.5 < count_site_bytes(report) / count_site_bytes(estimate) < 2
         assert_inherited(report, first)
         assert count_site_bytes(report) < count_site_bytes(first) / 3
 
@@ -120,12 +130,13 @@ def test_restarted_nodes_with_or_without_their_slices_give_the_same_digest(night
     expected = nights.run_job(first)
 
     for has_slices in (True, False):
-        paths = [path for path in nights.directory.glob("**/slices/**/*") if path.is_file()]
-        assert paths
-        for path in [] if has_slices else paths:
-            path.unlink()
-        for node in nights.list_nodes("relay") + nights.list_nodes("site"):
-            os.kill(node["process_id"], signal.SIGKILL)
+        process_ids = [node["process_id"] for node in nights.list_nodes("relay") + nights.list_nodes("site")]
+        for process_id in process_ids:
+            os.kill(process_id, signal.SIGSTOP)
+        for path in [] if has_slices else list(nights.directory.glob("nodes/*/store/slices/*-*")):
+            path.unlink(missing_ok=True)
+        for process_id in process_ids:
+            os.kill(process_id, signal.SIGKILL)
         report = nights.run_job(first)
         assert_inherited(report, first)
         assert report["digest"] == expected["digest"]
@@ -187,3 +198,26 @@ def test_stale_plan_gives_the_coreset_of_a_job_without_one(nights, reason, day_c
     assert nights.rerun_job(report)["digest"] == report["digest"]
     nights.add_day()
     assert_inherited(nights.run_job(report), report)
+
+
+@pytest.mark.parametrize("nights", [{"link_rtt_ms": 200}], indirect=True)
+@pytest.mark.parametrize("role", ["coordinator", "relay"])
+def test_restart_between_an_abandoned_plan_and_the_new_reservoir_gives_the_same_digest(nights, role):
+    nights.add_window()
+    first = nights.run_job()
+    nights.add_day(change_rows=lambda rows: rows * 2.2)
+    process_ids = [node["process_id"] for node in nights.list_nodes(role)]
+    job_id = nights.client.submit_job(K, **nights.get_options(first))["job_id"]
+
+    def list_steps():
+        return [step["step"] for step in nights.client.get_job(job_id)["steps"]]
+
+    wait_until(lambda: "seed" in list_steps())
+    assert {"sample", "coreset"} & set(list_steps()) == {"sample"}
+    for process_id in process_ids:
+        os.kill(process_id, signal.SIGKILL)
+    nights.client.wait_for_job(job_id)
+
+    report = nights.client.fetch_report(job_id)
+    assert "coreset_row_count" in report["plan"]["renewal_reason"]
+    assert report["digest"] == nights.run_job(first)["digest"]

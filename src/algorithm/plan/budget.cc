@@ -113,7 +113,8 @@ RegionEstimate estimate_region(const JobShape& shape, double region_share, const
       .relay_link_bytes = static_cast<std::uint64_t>((1 - history.reused_fraction) * coreset_bytes + refinement_bytes) +
                           relay_overhead_bytes / shape.region_count,
       .site_link_bytes =
-          static_cast<std::uint64_t>(region_share * static_cast<double>(sampling.site_links) + fetched_bytes) +
+          static_cast<std::uint64_t>(history.get_sampled_fraction() *
+                                     (region_share * static_cast<double>(sampling.site_links) + fetched_bytes)) +
           site_overhead_bytes / shape.region_count,
       .reused_row_count = static_cast<std::uint64_t>(history.reused_fraction * row_count),
       .reused_bytes = static_cast<std::uint64_t>(history.reused_fraction * coreset_bytes)};

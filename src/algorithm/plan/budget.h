@@ -34,6 +34,10 @@ struct SampleHistory {
   double coreset_fraction = 0;
   // Of the coreset.
   double reused_fraction = 0;
+  // Whether the job inherits the earlier one's plan, and so samples only the other rows.
+  bool is_plan_inherited = false;
+
+  [[nodiscard]] double get_sampled_fraction() const { return is_plan_inherited ? 1 - reused_fraction : 1; }
 };
 
 RegionEstimate estimate_region(const JobShape& shape, double region_share, const SampleHistory& history = {});

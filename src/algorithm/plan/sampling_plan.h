@@ -22,6 +22,8 @@ inline constexpr std::size_t kSampleHeaderSizeBytes = 14;
 inline constexpr double kMaxTotalsPerRow = 10;
 // A plan is stale once a size that it decides differs by this factor from that in the job which made it.
 inline constexpr double kMaxPlanGrowth = 1.25;
+// With more new weight, a new plan costs little more than the new rows do, and fits them better. A quarter passes.
+inline constexpr double kMaxNewWeightShare = 0.26;
 // The depths that one check covers.
 inline constexpr std::size_t kCheckedDepthCount = 16;
 // The doublings of the sampling rates that it covers.

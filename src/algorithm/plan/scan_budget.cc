@@ -45,7 +45,7 @@ ByteBudget compute_job_budget(const proto::JobParameters& parameters, const JobS
     return sum_links(shape, payload_bytes + payload_bytes / 64 + kAssignOverheadBytes);
   }
   const ByteBudget budget = compute_byte_budget(shape);
-  if (parameters.warm_start_job_id().empty()) return budget;
+  if (parameters.source_job_id().empty()) return budget;
   const ByteBudget added = compute_inheritance_budget(shape);
   return {.total = budget.total + added.total, .cross_region = budget.cross_region + added.cross_region};
 }

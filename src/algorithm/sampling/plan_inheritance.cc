@@ -14,9 +14,6 @@
 namespace coreset {
 namespace {
 
-// With more, a new plan costs little more than the new rows do, and fits them better.
-constexpr double kMaxNewWeightShare = 0.26;
-
 constexpr const char* kEncodingReason = "the rows need another encoding";
 constexpr const char* kTransformReason = "the transform has changed";
 

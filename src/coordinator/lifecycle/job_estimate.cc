@@ -3,8 +3,10 @@
 #include <algorithm>
 #include <ranges>
 
+#include "algorithm/plan/sampling_plan.h"
 #include "algorithm/plan/scan_budget.h"
 #include "coordinator/lifecycle/job_admission.h"
+#include "coordinator/lifecycle/plan_lineage.h"
 #include "coordinator/lifecycle/version_selection.h"
 
 namespace coreset {
@@ -78,7 +80,8 @@ Json estimate_regions(const proto::JobSpecification& specification, const JobSiz
   }
   const double transfer_seconds = static_cast<double>(max_thin_link_bytes) * 8e-6 / options.link_mbit;
   const double round_trip_seconds = max_thin_link_bytes > 0 ? kRoundTripCount * options.link_rtt_ms / 1000 : 0;
-  const ComputationEstimate seconds = estimate_computation(size.shape, std::ranges::max(size.region_shares));
+  const ComputationEstimate seconds =
+      estimate_computation(size.shape, history.get_sampled_fraction() * std::ranges::max(size.region_shares));
   // The coordinator decodes and solves during the transfer.
   const double computation_seconds = seconds.relay + std::max(0.0, seconds.coordinator - transfer_seconds);
   return {{"bytes", encode_bytes(bytes)},
@@ -118,6 +121,10 @@ Json estimate_job(const ClusterConfig& config, CatalogLeader& catalog, JobLifecy
         (parameters.should_standardize() && history.reused_fraction < 1)) {
       history.reused_fraction = 0;
     }
+    history.is_plan_inherited =
+        parameters.source_job_id() == earlier->specification().job_id() &&
+        describe_plan_parameters(specification) == describe_plan_parameters(earlier->specification()) &&
+        history.reused_fraction >= 1 - kMaxNewWeightShare;
   }
   const JobSize size = compute_job_size(job);
   check_row_count(specification, size.shape);
