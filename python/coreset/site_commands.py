@@ -93,8 +93,27 @@ def drop_partitions(
 
 
 def export_labels(
-    job_id: str, output_path: StrPath, *, site: str, config_path: StrPath | None = None, replica_of: str | None = None
+    job_id: str,
+    output_path: StrPath,
+    *,
+    site: str,
+    config_path: StrPath | None = None,
+    replica_of: str | None = None,
+    first_partition: str | None = None,
+    last_partition: str | None = None,
 ) -> None:
-    """Writes a site's rows of a done assign job to a Parquet file with the columns site, id, label and distance."""
-    flags = format_flags({"config": config_path, "site": site, "replica_of": replica_of, "output": output_path})
+    """Writes a site's rows of a done assign job to Parquet, with the columns site, id, label, distance and partition.
+
+    `first_partition` and `last_partition` are inclusive bounds.
+    """
+    flags = format_flags(
+        {
+            "config": config_path,
+            "site": site,
+            "replica_of": replica_of,
+            "first_partition": first_partition,
+            "last_partition": last_partition,
+            "output": output_path,
+        }
+    )
     run_program("export-labels", flags, [job_id], show_progress=None)

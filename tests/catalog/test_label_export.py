@@ -68,3 +68,37 @@ def test_site_without_rows_exports_the_same_schema(fleet, tmp_path, id_type):
     for site, name in ((fleet.A, "expected.parquet"), (fleet.B, "empty.parquet")):
         coreset.export_labels(assign_job_id, tmp_path / name, site=site, config_path=fleet.config_path)
     assert pq.read_schema(tmp_path / "empty.parquet") == pq.read_schema(tmp_path / "expected.parquet")
+
+
+@pytest.mark.parametrize("id_column", ["id", None])
+def test_labels_join_their_rows_within_a_range_of_partitions(fleet, tmp_path, id_column):
+    # Every partition has the same IDs, and byte order differs from the order by value.
+    rows = {name: make_rows(int(name), 1) for name in ("9", "10", "11")}
+    for name, values in rows.items():
+        ids = {"id": list(range(len(values)))} if id_column else {}
+        path = write_table(tmp_path / name / "rows.parquet", vector=list(values), **ids)
+        fleet.ingest_rows(fleet.A, path, partition=name, id_column=id_column)
+    job_id = fleet.run_job(4, allow_empty_sites=True)["job_id"]
+    assign_job_id = fleet.finish_job(fleet.client.assign_labels(job_id))["job_id"]
+    centers = fleet.client.fetch_centers(job_id)
+
+    def export_rows(**bounds):
+        path = tmp_path / "labels.parquet"
+        coreset.export_labels(assign_job_id, path, site=fleet.A, config_path=fleet.config_path, **bounds)
+        return pq.read_table(path).to_pylist()
+
+    labels = export_rows()
+    assert sorted((row["partition"], row[id_column or "file_row"], row["label"]) for row in labels) == sorted(
+        (name, index, ((centers - row) ** 2).sum(axis=1).argmin())
+        for name, values in rows.items()
+        for index, row in enumerate(values)
+    )
+    for bounds, expected_names in [
+        ({"first_partition": "10"}, {"10", "11"}),
+        ({"last_partition": "10"}, {"9", "10"}),
+        ({"first_partition": "11", "last_partition": "11"}, {"11"}),
+        ({"first_partition": "12"}, set()),
+    ]:
+        assert export_rows(**bounds) == [row for row in labels if row["partition"] in expected_names]
+    with pytest.raises(coreset.InvalidArgumentError, match="is after last_partition"):
+        export_rows(first_partition="11", last_partition="9")

@@ -71,7 +71,7 @@ def test_model_of_a_job_labels_other_files_as_the_job_does(table, tmp_path):
     totals = json.loads(run_command("predict", tmp_path / "new", id_column="user", json=True, **options))
 
     labels = pq.read_table(tmp_path / "labels.parquet")
-    assert labels.drop_columns("distance").to_pydict() == expected.drop_columns("distance").to_pydict()
+    assert labels.drop_columns("distance").to_pydict() == expected.drop_columns(["distance", "partition"]).to_pydict()
     np.testing.assert_allclose(labels["distance"], expected["distance"], rtol=1e-5)
     assert totals["cost"] == pytest.approx(report["assignment"]["exact_cost"], rel=1e-6)
     model = coreset.CoresetKMeans.load(options["model"])

@@ -75,7 +75,10 @@ def test_rerun_under_another_algorithm_version_is_refused(cluster, expected):
 def test_stored_labels_equal_the_recorded_values(cluster, expected, tmp_path):
     assert expected["labels"]
     for job_id, labels in expected["labels"].items():
-        assert select_members(read_labels(cluster, job_id, expected["site"], tmp_path), labels) == labels
+        exported = read_labels(cluster, job_id, expected["site"], tmp_path)
+        assert select_members(exported, labels) == labels
+        [version] = [v for v in cluster.client.fetch_report(job_id)["versions"] if v["site"] == expected["site"]]
+        assert exported["partition"] == [p["name"] for p in version["partitions"] for _ in range(p["row_count"])]
 
 
 @pytest.mark.parametrize("dataset", ["strings", "integers"])

@@ -10,9 +10,6 @@
 
 namespace coreset {
 
-// Throws kInvalidArgument if `path` has the extension of another format than Parquet.
-void check_labels_path(const std::filesystem::path& path);
-
 // Streams the labels of `sites`, whose directories must be on this host, to one Parquet file that replaces `path`
 // atomically. `report` is that of a done assign job.
 void export_labels(const ClusterConfig& config, const Json& report, const std::vector<std::string>& sites,

@@ -6,7 +6,7 @@
 #include "cli/coreset/commands.h"
 #include "cli/coreset/fetch.h"
 #include "cli/coreset/interrupt.h"
-#include "cli/coreset/label_export.h"
+#include "cli/coreset/label_file_export.h"
 #include "cli/coreset/progress.h"
 #include "cli/coreset/reader_options.h"
 #include "cli/coreset/run_input.h"

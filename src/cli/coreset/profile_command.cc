@@ -7,7 +7,7 @@
 
 #include "cli/coreset/client_options.h"
 #include "cli/coreset/commands.h"
-#include "cli/coreset/label_export.h"
+#include "cli/coreset/label_file_export.h"
 #include "formats/arrow/parquet_writer.h"
 
 namespace coreset {

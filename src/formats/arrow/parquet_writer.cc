@@ -20,7 +20,7 @@
 namespace coreset {
 namespace {
 
-constexpr int kFormatVersion = 4;
+constexpr int kFormatVersion = 5;
 constexpr std::size_t kRowGroupValueCount = std::size_t{1} << 22;
 
 // Adapts OutputFile to Arrow, which expects a status instead of an exception.
@@ -64,10 +64,11 @@ class TableWriter {
     key_values->Append("coreset.format_version", std::to_string(kFormatVersion));
     for (const auto& [key, value] : metadata) key_values->Append(key, value);
     schema_ = arrow::schema(std::move(fields), std::move(key_values));
-    // Floating-point values rarely repeat or compress, so only sites, files and labels use a dictionary.
+    // Floating-point values rarely repeat or compress, so only sites, partitions, files and labels use a dictionary.
     parquet::WriterProperties::Builder properties;
     properties.disable_dictionary()
         ->enable_dictionary("site")
+        ->enable_dictionary("partition")
         ->enable_dictionary("file")
         ->enable_dictionary("label")
         ->enable_page_checksum();
@@ -184,15 +185,18 @@ void write_centers_parquet(const std::filesystem::path& path, std::span<const st
 struct AssignmentWriter::State {
   TableWriter table;
   IdType id_type;
+  bool has_partitions;
 };
 
-AssignmentWriter::AssignmentWriter(const std::filesystem::path& path, IdType id_type, const ParquetMetadata& metadata) {
+AssignmentWriter::AssignmentWriter(const std::filesystem::path& path, IdType id_type, const ParquetMetadata& metadata,
+                                   bool has_partitions) {
   arrow::FieldVector fields = {make_field("site", arrow::utf8()),
                                make_field("id", id_type == IdType::kString ? arrow::utf8() : arrow::int64()),
                                make_field("label", arrow::int64()), make_field("distance", arrow::float32())};
   if (id_type == IdType::kNone)
     fields.append_range(std::array{arrow::field("file", arrow::utf8()), arrow::field("file_row", arrow::int64())});
-  state_ = std::make_unique<State>(TableWriter(path, fields, fields.size(), metadata), id_type);
+  if (has_partitions) fields.push_back(arrow::field("partition", arrow::utf8()));
+  state_ = std::make_unique<State>(TableWriter(path, fields, fields.size(), metadata), id_type, has_partitions);
 }
 
 AssignmentWriter::~AssignmentWriter() = default;
@@ -229,6 +233,8 @@ void AssignmentWriter::append_rows(const AssignedRows& rows) {
     columns.push_back(file_rows.empty() ? repeat_value(arrow::StringScalar()) : repeat_value(make_text(rows.file)));
     columns.push_back(file_rows.empty() ? repeat_value(arrow::Int64Scalar()) : wrap_values<std::int64_t>(file_rows));
   }
+  if (state_->has_partitions)
+    columns.push_back(repeat_value(rows.partition ? make_text(*rows.partition) : arrow::StringScalar()));
   table.append_columns(columns);
 }
 

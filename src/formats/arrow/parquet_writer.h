@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <map>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <variant>
@@ -62,13 +63,17 @@ struct AssignedRows {
   // The input file, and each row's index in it. Both are written as null if the indexes are empty.
   std::string_view file;
   std::span<const std::uint64_t> file_row_indexes;
+  // Written as null if unset.
+  std::optional<std::string_view> partition;
 };
 
 // Streams the columns site, id, label (int64) and distance (float32) with bounded memory. The id column is a string for
 // IdType::kString and int64 otherwise. IdType::kNone adds the columns file and file_row (int64). Not thread-safe.
 class AssignmentWriter {
  public:
-  AssignmentWriter(const std::filesystem::path& path, IdType id_type, const ParquetMetadata& metadata);
+  // `has_partitions` adds partition as the last column.
+  AssignmentWriter(const std::filesystem::path& path, IdType id_type, const ParquetMetadata& metadata,
+                   bool has_partitions = false);
   // Leaves no file unless commit() has succeeded.
   ~AssignmentWriter();
 

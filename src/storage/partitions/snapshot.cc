@@ -200,6 +200,8 @@ proto::LabelHeader Snapshot::make_label_header() const {
     proto::Partition& labelled = *header.add_partitions();
     labelled.set_name(partition->get_entry().name());
     labelled.set_digest(partition->get_entry().digest());
+    header.add_partition_row_counts(partition->get_entry().row_count());
+    header.add_object_ids(partition->get_entry().file_id());
   }
   return header;
 }
