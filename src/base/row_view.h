@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstddef>
+#include <ranges>
 #include <span>
 #include <type_traits>
 
@@ -17,7 +18,8 @@ class RowDecoder {
   virtual ~RowDecoder() = default;
 
   virtual void decode_row(std::size_t index, std::span<float> output) const = 0;
-  virtual void prefetch_row(std::size_t index) const = 0;
+  // Also prefetches what a later call needs to locate the row at `later_index`.
+  virtual void prefetch_row(std::size_t index, std::size_t later_index) const = 0;
 };
 
 // A non-owning view of the rows of a matrix, from which it converts implicitly, or of a RowDecoder.
@@ -55,23 +57,33 @@ class RowView {
     }
   }
 
-  void prefetch_row(std::size_t index) const {
+  // Prefetches the row at indexes[position], or the last one. Call it for consecutive positions.
+  template <typename Indexes>
+  void prefetch_row(const Indexes& indexes, std::size_t position) const {
+    const auto get_index = [&](std::size_t offset) -> std::size_t {
+      return indexes[std::min<std::size_t>(position + offset, indexes.size() - 1)];
+    };
     if (decoder_ == nullptr) {
-      prefetch_values<float>({values_ + index * dimension, dimension});
+      prefetch_values<float>({values_ + get_index(0) * dimension, dimension});
     } else {
-      decoder_->prefetch_row(index);
+      decoder_->prefetch_row(get_index(0), get_index(8));
     }
   }
 
   // Writes the rows [begin, end) to the first rows of `output`. Parallel.
   void read_rows(std::size_t begin, std::size_t end, MutableMatrixView output) const {
-    copy_rows(end - begin, [begin](std::size_t index) { return begin + index; }, output);
+    gather_rows(std::views::iota(begin, end), output);
   }
 
   // Writes the rows at `indexes` to the first rows of `output`. Parallel.
   template <typename Indexes>
   void gather_rows(const Indexes& indexes, MutableMatrixView output) const {
-    copy_rows(indexes.size(), [&](std::size_t index) { return indexes[index]; }, output);
+    run_parallel_blocks(indexes.size(), 1024, [&](std::size_t begin, std::size_t end) {
+      for (std::size_t index = begin; index < end; ++index) {
+        prefetch_row(indexes, index + 4);
+        copy_row(indexes[index], output.get_row(index));
+      }
+    });
   }
 
   template <typename Indexes>
@@ -85,16 +97,6 @@ class RowView {
   std::size_t dimension = 0;
 
  private:
-  template <typename GetRow>
-  void copy_rows(std::size_t count, const GetRow& get_row, MutableMatrixView output) const {
-    run_parallel_blocks(count, 1024, [&](std::size_t begin, std::size_t end) {
-      for (std::size_t index = begin; index < end; ++index) {
-        prefetch_row(get_row(std::min(index + 4, end - 1)));
-        copy_row(get_row(index), output.get_row(index));
-      }
-    });
-  }
-
   const float* values_ = nullptr;
   const RowDecoder* decoder_ = nullptr;
 };

@@ -29,7 +29,7 @@ PartialSums sum_rows(RowView points, std::span<const double> weights, std::span<
   for (std::size_t index = 0; index < rows.size(); ++index) {
     if (index + kPrefetchRowCount < rows.size()) {
       const std::size_t later_row = rows[index + kPrefetchRowCount];
-      points.prefetch_row(later_row);
+      points.prefetch_row(rows, index + kPrefetchRowCount);
       __builtin_prefetch(&weights[later_row]);
       if (!costs.empty()) __builtin_prefetch(&costs[later_row]);
     }

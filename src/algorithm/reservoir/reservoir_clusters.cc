@@ -56,6 +56,8 @@ ClusterTotals ReservoirClusters::sum_rows(std::size_t begin, std::size_t end, co
   const RowView points = reservoir_.points;
   Matrix buffer = points.make_buffer();
   const double min_resolved_cost = compute_min_resolved_cost(points.dimension);
+  std::vector<std::size_t> moved_rows;
+  std::vector<std::uint32_t> previous_labels;
   for (std::size_t row = begin; row < end; ++row) {
     std::uint32_t label = assignment.labels[row];
     if (assignment.costs[row] < min_resolved_cost) resolve_underflow(points.read_row(row, buffer), centers, label);
@@ -76,11 +78,17 @@ ClusterTotals ReservoirClusters::sum_rows(std::size_t begin, std::size_t end, co
       continue;
     } else {
       ++totals.changed_row_counts[labels_[row]];
-      const float previous_cost = center_set.compute_cost(points.read_row(row, buffer), labels_[row]);
-      totals.reassignment_gain += training_weight * (previous_cost - assignment.costs[row]);
+      moved_rows.push_back(row);
+      previous_labels.push_back(labels_[row]);
     }
     ++totals.changed_row_counts[label];
     labels_[row] = label;
+  }
+  for (std::size_t index = 0; index < moved_rows.size(); ++index) {
+    points.prefetch_row(moved_rows, index + 4);
+    const std::size_t row = moved_rows[index];
+    const float previous_cost = center_set.compute_cost(points.read_row(row, buffer), previous_labels[index]);
+    totals.reassignment_gain += training_weights_[row] * (previous_cost - assignment.costs[row]);
   }
   return totals;
 }

@@ -31,11 +31,9 @@ class SliceRowDecoder final : public RowDecoder {
     }
   }
 
-  void prefetch_row(std::size_t index) const override {
+  void prefetch_row(std::size_t index, std::size_t later_index) const override {
+    __builtin_prefetch(&rows[later_index]);
     prefetch_values<char>({rows[index].bytes, get_row_size(rows[index].scale)});
-    // Rows are read in runs of one anchor.
-    if (index > 0 && rows[index].anchor != rows[index - 1].anchor)
-      prefetch_values(anchors_.get_row(rows[index].anchor));
   }
 
   [[nodiscard]] std::size_t get_row_size(float scale) const {

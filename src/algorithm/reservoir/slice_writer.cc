@@ -15,6 +15,8 @@ namespace {
 
 // Bounds the memory for encoded blocks that await the sink.
 constexpr std::size_t kBatchBlockCount = 32;
+// Linux caches and maps a file as huge pages if it is written in such units. Scattered rows then miss the TLB less.
+constexpr std::size_t kHugePageSizeBytes = std::size_t{2} << 20;
 
 void append_array(std::string& bytes, std::string_view array) {
   bytes.append(array);
@@ -39,7 +41,7 @@ SliceBlockEntry encode_block(const Reservoir& source, std::span<const std::uint3
   std::vector<float> decoded(anchors.dimension);
   Matrix buffer = source.points.make_buffer();
   for (std::size_t row = 0; row < indexes.size(); ++row) {
-    source.points.prefetch_row(indexes[std::min(row + 3, indexes.size() - 1)]);
+    source.points.prefetch_row(indexes, row + 3);
     std::span<const float> values = source.points.read_row(indexes[row], buffer);
     const std::span<const float> anchor = anchors.get_row(block.anchor_labels[row]);
     scales[row] = encode_residual(values, anchor, codes.data());
@@ -92,7 +94,7 @@ void SliceWriter::append_rows(const Reservoir& rows) {
       blocks_[first_block + block] =
           encode_block(rows, std::span(batch).subspan(begin, end - begin), anchors_, encoded[block]);
     });
-    for (std::size_t block = first_block; block < blocks_.size(); ++block) sink_(encoded[block - first_block]);
+    for (std::size_t block = first_block; block < blocks_.size(); ++block) append_bytes(encoded[block - first_block]);
   }
 }
 
@@ -106,7 +108,18 @@ void SliceWriter::finish_slice(std::string_view totals) {
                                   .version = kSliceFormatVersion});
   bytes.resize(bytes.size() - sizeof(SliceFooter::checksum));
   append_value(bytes, compute_checksum(bytes, key_checksum_));
-  sink_(bytes);
+  append_bytes(bytes);
+  if (!page_.empty()) sink_(page_);
+}
+
+void SliceWriter::append_bytes(std::string_view bytes) {
+  while (page_.size() + bytes.size() >= kHugePageSizeBytes) {
+    const std::size_t size_bytes = kHugePageSizeBytes - page_.size();
+    sink_(page_.append(bytes.substr(0, size_bytes)));
+    page_.clear();
+    bytes.remove_prefix(size_bytes);
+  }
+  page_.append(bytes);
 }
 
 }  // namespace coreset

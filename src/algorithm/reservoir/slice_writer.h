@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <string>
 #include <string_view>
 #include <vector>
 
@@ -30,10 +31,13 @@ class SliceWriter {
   void finish_slice(std::string_view totals);
 
  private:
+  void append_bytes(std::string_view bytes);
+
   std::uint64_t key_checksum_;
   MatrixView anchors_;
   ByteSink sink_;
   std::vector<SliceBlockEntry> blocks_;
+  std::string page_;  // The bytes that the sink has yet to get.
 };
 
 }  // namespace coreset

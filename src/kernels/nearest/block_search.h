@@ -79,7 +79,7 @@ class BlockSearch {
     RowList remaining_rows;
     for (std::size_t index = 0; index < rows.size(); ++index) {
       const std::uint32_t row = rows[index];
-      request_.rows.prefetch_row(rows[std::min(index + 2, rows.size() - 1)]);
+      request_.rows.prefetch_row(rows, index + 2);
       load_rows({&row, 1});
       NearestSoFar nearest;
       evaluate_center(0, request_.hints[row], nearest);
@@ -245,7 +245,7 @@ class BlockSearch {
       load_rows(tile);
       estimate_tile(tile);
       for (std::size_t slot = 0; slot < tile.size(); ++slot) {
-        if (first + slot + tile_size < rows.size()) values.prefetch_row(rows[first + slot + tile_size]);
+        if (first + slot + tile_size < rows.size()) values.prefetch_row(rows, first + slot + tile_size);
         if (!resolve_row(tile[slot], slot)) remaining_rows.push_back(tile[slot]);
       }
     }

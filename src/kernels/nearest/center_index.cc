@@ -48,7 +48,7 @@ RowList list_far_rows(const CenterTables& tables, RowView values, RowSpan rows) 
     RowList far_rows;
     Matrix buffer = values.make_buffer();
     for (std::size_t index = 0; index < block.size(); ++index) {
-      values.prefetch_row(block[std::min(index + 4, block.size() - 1)]);
+      values.prefetch_row(block, index + 4);
       const float norm = std::sqrt(compute_squared_distance(values.read_row(block[index], buffer), table.origin));
       if (bound_center_norm(table, norm) >= max_norm) far_rows.push_back(block[index]);
     }

@@ -201,7 +201,7 @@ std::vector<std::uint32_t> NearestCenterTracker::compare_candidates(std::span<co
     Matrix buffer = points_.make_buffer();
     for (std::size_t index = 0; index < affected_rows.size(); ++index) {
       const std::uint32_t later_row = affected_rows[std::min(index + kPrefetchRowCount, affected_rows.size() - 1)];
-      points_.prefetch_row(later_row);
+      points_.prefetch_row(affected_rows, index + kPrefetchRowCount);
       __builtin_prefetch(&alternatives_[later_row]);
       __builtin_prefetch(&assignment_.costs[later_row]);
       __builtin_prefetch(&second_costs_[later_row]);
