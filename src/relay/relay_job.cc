@@ -16,19 +16,18 @@ Error make_revocation_error(const proto::RelayCall& call) {
 
 }  // namespace
 
-RelayJob::RelayJob(const std::string& job_id, std::uint64_t epoch, Transport& transport, Runtime& runtime,
-                   SharedStates& shared_states)
+RelayJob::RelayJob(const std::string& job_id, Transport& transport, Runtime& runtime, SharedStates& shared_states)
     : runtime_(runtime),
       shared_states_(shared_states),
       session_id_(runtime.generate_identifier()),
-      first_epoch_(epoch),
       mark_(shared_states.session_marks, session_id_),
       client_(job_id, transport, runtime, &mark_) {}
 
 bool RelayJob::is_restarted_by(const proto::RelayCall& call) const {
   if (mark_.has_failed()) return true;
-  return call.epoch() > first_epoch_ && call.has_prepare() && get_prefix_size(call.prepare().request().log()) == 0 &&
-         log_.lock()->bytes.get_size() > 0;
+  if (!call.has_prepare() || get_prefix_size(call.prepare().request().log()) > 0) return false;
+  const auto log = log_.lock();
+  return log->bytes.get_size() > 0 && call.epoch() > log->first_epoch;
 }
 
 void RelayJob::admit_call(const proto::RelayCall& call) {
@@ -42,8 +41,9 @@ void RelayJob::admit_call(const proto::RelayCall& call) {
   }
 }
 
-bool RelayJob::merge_log(const proto::LogSuffix& suffix, proto::RelayReply& reply) {
+bool RelayJob::merge_log(std::uint64_t epoch, const proto::LogSuffix& suffix, proto::RelayReply& reply) {
   const auto log = log_.lock();
+  if (log->bytes.get_size() == 0) log->first_epoch = epoch;
   if (auto gap = log->bytes.merge_suffix(suffix, client_.get_job_id(), shared_states_.entry_cache)) {
     *reply.mutable_log_gap() = std::move(*gap);
     return false;
@@ -112,7 +112,7 @@ void RelayJob::send_range(const proto::RelayCall& call, const std::string& paylo
 
 void RelayJob::prepare_payload(const proto::RelayCall& call, proto::RelayReply& reply) {
   const proto::PrepareCall& prepare = call.prepare();
-  if (!merge_log(prepare.request().log(), reply)) return;
+  if (!merge_log(call.epoch(), prepare.request().log(), reply)) return;
   const auto upload = prepare.upload_id() != 0 ? transfers_.find_contents(prepare.upload_id()) : nullptr;
   if (prepare.upload_id() != 0 && !upload) {
     reply.mutable_missing_transfer();
@@ -149,7 +149,7 @@ proto::RelayReply RelayJob::handle_call(const proto::RelayCall& call) {
   } else if (call.has_write()) {
     reply.set_payload("");
     if (const auto upload = transfers_.write_range(call.transfer_id(), call.write())) {
-      merge_log(parse_message<proto::RelayRequest>(upload->bytes).log(), reply);
+      merge_log(call.epoch(), parse_message<proto::RelayRequest>(upload->bytes).log(), reply);
     }
   } else if (const auto payload = transfers_.find_contents(call.transfer_id())) {
     send_range(call, payload->bytes, call.read().offset(), call.read().size_bytes(), reply);

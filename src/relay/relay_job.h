@@ -20,8 +20,7 @@ namespace coreset {
 class RelayJob {
  public:
   // The references must outlive the session.
-  RelayJob(const std::string& job_id, std::uint64_t epoch, Transport& transport, Runtime& runtime,
-           SharedStates& shared_states);
+  RelayJob(const std::string& job_id, Transport& transport, Runtime& runtime, SharedStates& shared_states);
 
   // Serves prepare, read and write.
   [[nodiscard]] proto::RelayReply handle_call(const proto::RelayCall& call);
@@ -43,6 +42,7 @@ class RelayJob {
   struct Log {
     JobLog bytes;
     std::deque<ParsedEntry> entries;
+    std::uint64_t first_epoch = 0;  // Of the call that brought the first entry.
   };
 
   struct CurrentStates {
@@ -60,7 +60,7 @@ class RelayJob {
   // Revokes the calls that the coordinator no longer awaits. Throws kUnavailable if `call` is revoked or a duplicate.
   void admit_call(const proto::RelayCall& call);
   // Returns false, with the log's size in `reply`, if the log lacks entries before those of `suffix`.
-  bool merge_log(const proto::LogSuffix& suffix, proto::RelayReply& reply);
+  bool merge_log(std::uint64_t epoch, const proto::LogSuffix& suffix, proto::RelayReply& reply);
   // Discards the states of another setup. Throws kConflict for a late request under an abandoned one.
   [[nodiscard]] std::shared_ptr<JobStates> open_states(std::uint64_t epoch, std::size_t setup_index);
   [[nodiscard]] std::string compute_payload(const proto::RelayCall& call, const proto::RelayRequest& request);
@@ -71,7 +71,6 @@ class RelayJob {
   Runtime& runtime_;
   SharedStates& shared_states_;
   const std::uint64_t session_id_;
-  const std::uint64_t first_epoch_;
   // Shared by all requests, since one may wait for the work of another.
   const std::shared_ptr<ProgressCounter> progress_ = std::make_shared<ProgressCounter>();
   SessionMarks::Mark mark_;

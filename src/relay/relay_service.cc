@@ -99,8 +99,7 @@ std::string RelayService::handle_request(std::string_view request) {
   if (parsed.has_release()) return state_->release_job(parsed).SerializeAsString();
   const auto open_session = [&] {
     return state_->sessions.open_session(parsed.job_id(), parsed.epoch(), [&] {
-      return std::make_shared<RelayJob>(parsed.job_id(), parsed.epoch(), state_->transport, state_->runtime,
-                                        state_->shared_states);
+      return std::make_shared<RelayJob>(parsed.job_id(), state_->transport, state_->runtime, state_->shared_states);
     });
   };
   auto job = open_session();
