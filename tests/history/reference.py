@@ -37,6 +37,11 @@ class Measurements:
     purged_batches: dict[str, list[Batch]] = field(default_factory=dict)  # By job ID, those found in its arrays.
 
 
+def has_plan_source(report: Json) -> bool:
+    """Whether the job was allowed to inherit a plan."""
+    return bool(report["plan"]["is_inherited"] or report["plan"]["renewal_reason"])
+
+
 class ReferenceCluster:
     """Replays version lists and jobs on a cluster that has no faults and no concurrent clients."""
 
@@ -59,8 +64,16 @@ class ReferenceCluster:
             if start_job_id := job.get_results()[0]["report"]["start_job_id"]:
                 request["warm_start_job_id"] = self.job_ids[start_job_id]
         status = self._api.run_job(path, request)
-        if job.kind == "cluster" and status["start_job_id"] != request.get("warm_start_job_id"):
-            # The history had deleted the earlier jobs of the chain. Here, a deleted `assign` job ends the chain.
+        had_plan = job.kind == "cluster" and has_plan_source(job.get_results()[0]["report"])
+        while had_plan and status["start_job_id"] != request["warm_start_job_id"]:
+            # The history had deleted the earlier jobs of the chain.
+            self._api.call("DELETE", f"/v1/jobs/{status['start_job_id']}")
+            status = self._api.run_job(path, request)
+        if job.kind == "cluster" and (
+            status["start_job_id"] != request.get("warm_start_job_id")
+            or (not had_plan and status["state"] == "done" and has_plan_source(self._fetch_report(status)))
+        ):
+            # Likewise, or a purge had ended the inheritance. Here, a deleted `assign` job ends both.
             deleted_job_id = self._api.run_job(f"/v1/jobs/{request['warm_start_job_id']}/assign", {})["job_id"]
             request["warm_start_job_id"] = self._api.run_job(f"/v1/jobs/{deleted_job_id}/assign", {})["job_id"]
             self._api.call("DELETE", f"/v1/jobs/{deleted_job_id}")
@@ -70,8 +83,10 @@ class ReferenceCluster:
         self.job_ids[job.job_id] = status["job_id"]
         if status["state"] != "done":
             return status, {}
-        report = self._api.call("GET", f"/v1/jobs/{status['job_id']}/report.json").parse_json()
-        return report, {name: self.fetch_file(job.job_id, name) for name in ARRAY_NAMES}
+        return self._fetch_report(status), {name: self.fetch_file(job.job_id, name) for name in ARRAY_NAMES}
+
+    def _fetch_report(self, status: Json) -> Json:
+        return self._api.call("GET", f"/v1/jobs/{status['job_id']}/report.json").parse_json()
 
     def fetch_file(self, job_id: str, name: str) -> bytes:
         return self._api.call("GET", f"/v1/jobs/{self.job_ids[job_id]}/{name}").body
