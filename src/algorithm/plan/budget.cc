@@ -139,13 +139,18 @@ MemoryEstimate estimate_memory(const JobShape& shape, double largest_region_shar
   const auto relay_row_count = static_cast<std::uint64_t>(
       largest_region_share * static_cast<double>(std::min(shape.row_count, plan.reservoir_row_count)));
   const std::uint64_t coreset_row_count = std::min(shape.row_count, count_coreset_rows(plan, kTypicalExplainedShare));
-  // float32 rows, the quantized coreset rows, per-row tables, and the copies of the anchors and the centers.
-  const std::uint64_t relay_bytes = relay_row_count * (11 * plan.dimension / 2 + 280) + 88 * plan.dimension * plan.k;
+  // A relay's slices are files. Its pilot is a float32 subsample, which is freed before the per-row tables, the
+  // quantized coreset rows and the copies of the anchors and the centers exist. The factors are from journal 1740.
+  const std::uint64_t pilot_bytes =
+      100 * relay_row_count + plan.dimension * std::min<std::uint64_t>(384 * plan.k, 6 * relay_row_count);
+  const std::uint64_t relay_bytes = relay_row_count * (220 + plan.dimension / 8) + 140 * plan.dimension * plan.k;
   // The solver's rows and their copies, and the compact coreset.
   const std::uint64_t coordinator_bytes = estimate_solver_bytes(coreset_row_count, plan.k, plan.dimension) * 7 / 4 +
                                           coreset_row_count * (plan.dimension + 80);
   // Each also has buffers for messages and for the codec, which grow with the rows up to a limit.
-  return {.relay_bytes = relay_bytes + std::min(2 * relay_bytes, (64UL << 20) + (128UL << 10) * plan.dimension),
+  const std::uint64_t buffer_bytes = relay_row_count * (16 * plan.dimension + 500);
+  return {.relay_bytes = std::max(pilot_bytes,
+                                  relay_bytes + std::min(buffer_bytes, (128UL << 20) + (192UL << 10) * plan.dimension)),
           .coordinator_bytes = coordinator_bytes + std::min(2 * coordinator_bytes, 160UL << 20)};
 }
 

@@ -51,6 +51,12 @@ TEST(BudgetTest, MediumJobIsNotEstimatedAboveLargeJob) {
         << shape.row_count;
 }
 
+TEST(BudgetTest, RelayOfTheFullJobIsAdmittedWithOneGibibyte) {
+  const std::uint64_t relay_bytes = estimate_memory(kFullShape, 0.25).relay_bytes;
+  EXPECT_GE(relay_bytes, 684UL << 20);  // Measured in journal 1740.
+  EXPECT_LE(relay_bytes, 1UL << 30);
+}
+
 TEST(BudgetTest, ParametersOutOfRangeAreRefused) {
   EXPECT_THROW(validate_parameters(0, 0.05), Error);
   EXPECT_THROW(validate_parameters(kMaxCenterCount + 1, 0.05), Error);
