@@ -142,22 +142,26 @@ def test_job_survives_three_restarts_of_the_largest_regions_relay(tmp_path):
         check_job_under_faults(cluster, restart_relay)
 
 
-def test_job_with_all_rows_in_one_region_survives_five_restarts_of_its_relay(tmp_path):
-    def count_site_bytes():
-        counts = cluster.get_status()["bytes"]
-        return counts["total"] - counts["cross_region"]
+def test_job_with_most_rows_in_one_region_survives_five_restarts_of_every_relay(tmp_path):
+    def count_link_bytes():
+        return cluster.get_status()["bytes"]["cross_region"]
 
-    with start_cluster(tmp_path, link_mbit=0.5) as cluster:  # The coreset takes a minute to cross this link.
+    def restart_relays(job_id):
+        cluster.wait_for_step(job_id, "coreset")
+        for _ in range(5):
+            # Each relay process has rebuilt its reservoir and sends parts again before the next restart.
+            min_size_bytes = count_link_bytes() + 200_000
+            wait_until(lambda limit=min_size_bytes: count_link_bytes() > limit)
+            for relay in ("region-0-relay-0", RELAY):
+                cluster.restart_node(relay)
+        assert not cluster.has_ended(job_id)
+
+    with start_cluster(tmp_path, link_mbit=1) as cluster:  # The coreset takes half a minute to cross this link.
         np.save(tmp_path / "rows.npy", np.random.default_rng(0).standard_normal((200_000, 256), np.float32))
         run_command("ingest", tmp_path / "rows.npy", site=SITE, config=cluster.config_path)
-        job_id = cluster.client.submit_job(K, allow_empty_sites=True)["job_id"]
-        cluster.wait_for_step(job_id, "coreset")
-        sample_bytes = count_site_bytes()
-        for _ in range(5):
-            expected_bytes = count_site_bytes() + sample_bytes / 2
-            cluster.restart_node(RELAY)
-            wait_until(lambda limit=expected_bytes: count_site_bytes() > limit or cluster.has_ended(job_id))
-        cluster.client.wait_for_job(job_id, timeout_seconds=300)
+        for site in ROW_COUNTS.keys() - {SITE}:
+            cluster.ingest_rows(site)
+        check_job_under_faults(cluster, restart_relays)
 
 
 def test_job_survives_a_rolling_restart_of_every_node(tmp_path):

@@ -1,0 +1,22 @@
+"""The accuracy floor holds on every night of a chain of warm jobs, while a change passes through the window."""
+
+import pytest
+
+from harness.chains import list_violations, make_chain, run_chain
+
+# A night replaces a twelfth of the rows, which is little enough for an inherited plan and a cheap challenger.
+WINDOW_DAY_COUNT = 12
+CHAIN_NAMES = (
+    *("stationary", "revisions", "standardized", "cosine", "image_patches", "transient_outliers", "sales_peak"),
+    *("weak_topics", "varying_columns_slow", "overtaking_field_slow", "hidden_field", "changing_unit"),
+)
+
+
+@pytest.mark.parametrize("name", CHAIN_NAMES)
+def test_floor_holds_on_every_night(tmp_path, name):
+    sizes = {"window_day_count": WINDOW_DAY_COUNT, "day_row_count": 8000}
+    chain = make_chain(name, k=16, dimension=36, night_count=WINDOW_DAY_COUNT + 2, **sizes)
+
+    nights = list(run_chain(chain, tmp_path, attack_step_count=20, threads=2))
+
+    assert list_violations(chain, nights) == []
