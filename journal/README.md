@@ -142,6 +142,25 @@ These replace the entries on restores, acceptances, orders, rounding offsets, ID
 | [1670](1670-importing-earlier-catalogs.md) | Earlier catalogs are imported once, and their rows stay in place |
 | [1685](1685-a-black-box-oracle-for-the-catalog.md) | A black-box oracle for the catalog |
 
+## Inherited nights, labels and fleet commands
+
+With later fixes of the catalog, segment IDs and partition bounds.
+
+| Entry | Decision |
+|---|---|
+| [1700](1700-copies-that-differ-only-before-rounding.md) | Copies that differ only before rounding |
+| [1701](1701-commits-per-ingest.md) | Commits per ingest |
+| [1720](1720-slices-and-inherited-plans.md) | Slices, pilot anchors and inherited plans |
+| [1740](1740-encoded-reservoir.md) | The encoded reservoir |
+| [1741](1741-exact-incremental-labels.md) | Exact incremental labels |
+| [1760](1760-parts-per-slice.md) | Parts per slice, shared between jobs |
+| [1780](1780-jobs-share-blobs.md) | Jobs share blobs |
+| [1781](1781-lineage-and-retention.md) | Which jobs inherit, and what relays keep |
+| [1820](1820-cheaper-cold-solver.md) | A cheaper cold solver |
+| [1840](1840-rows-that-remain-keep-their-id.md) | Rows that remain at a center keep its ID |
+| [1841](1841-points-and-dates-in-partition-names.md) | Points and compact dates in partition names |
+| [1860](1860-charging-a-lost-relay-session.md) | A restarted relay was charged for bytes that it never sent |
+
 ## Tests and benchmarks
 
 | Entry | Subject | Replaced by |
