@@ -36,5 +36,6 @@ the slices that it shared with its predecessor, and the next night fetches them 
 
 ## Simulation
 
-`simulate --chains` found no wrong result. Its first reports were the checker's: `read_size_bytes` depends on what a relay holds, a job that may
+`simulate --chains` found no wrong result, and one failed job: on a full disk a relay replaces its session, and a concurrent call of the old one
+answered `cancelled`, which is final. It now answers `unavailable`. The other reports were the checker's: `read_size_bytes` depends on what a relay holds, a job that may
 not publish has an empty file for a moment, and a deletion is refused while a majority of the log's disks is full.

@@ -108,7 +108,13 @@ std::string RelayService::handle_request(std::string_view request) {
     state_->sessions.release_session(parsed.job_id(), parsed.epoch() - 1);
     job = open_session();
   }
-  return job->handle_call(parsed).SerializeAsString();
+  try {
+    return job->handle_call(parsed).SerializeAsString();
+  } catch (const Error& error) {
+    // A concurrent call has replaced the session. The job continues, so the coordinator must repeat this call.
+    if (error.get_code() != ErrorCode::kCancelled || !job->is_restarted_by(parsed)) throw;
+    throw Error(ErrorCode::kUnavailable, "the relay has replaced its session of job_id={}", parsed.job_id());
+  }
 }
 
 }  // namespace coreset
