@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "algorithm/solver/challenger.h"
 #include "algorithm/solver/refinement_messages.h"
 #include "algorithm/solver/test_job.h"
 #include "algorithm/solver/test_population.h"
@@ -117,6 +118,35 @@ TEST_F(ChallengerTest, JobSolvesFromScratchWithoutABaselineOrIfMuchWeightOrCostI
   EXPECT_TRUE(run_job(job_.make_next_start(0.11)).statistics.is_cold_solved());
   EXPECT_TRUE(run_job({.centers = job_.clusters.centers, .new_weight_share = 0}).statistics.is_cold_solved());
   EXPECT_TRUE(run_job(cheaper).statistics.is_cold_solved());
+}
+
+// Rows that are much longer than 1 are certain.
+class OutlierSampler final : public CoresetSampler {
+ public:
+  OutlierSampler(WeightedView rows, TestWindow window) : sampler_(rows, window) {}
+
+  [[nodiscard]] std::uint64_t get_row_count() const override { return sampler_.get_row_count(); }
+
+  [[nodiscard]] CoresetSample read_rows(SampleRange range) override {
+    CoresetSample sample = sampler_.read_rows(range);
+    for (std::size_t row = 0; row < sample.roles.size(); ++row) {
+      if (compute_squared_norm(sample.rows.points.get_row(row)) > 2) sample.roles[row] = RowRole::kCertain;
+    }
+    return sample;
+  }
+
+ private:
+  MemorySampler sampler_;
+};
+
+TEST(ShortSearchTest, CentersOfOlderOutliersAreNoReasonToSolveFromScratch) {
+  const SolverOptions options{.k = 64};
+  WeightedPoints rows = TestPopulation(80, 32, 0.33, 1, 0.4, 1).draw_rows(16'000, 1);
+  for (std::size_t row = 0; row < 32; ++row) rows.points.get_row(row)[row] += 100;
+  OutlierSampler sampler(rows, {.day_count = 16});
+  const RefinedCenters clusters{.centers = solve_coreset(sampler, options).solution.clusters.means};
+
+  EXPECT_FALSE(challenge_centers(sampler, options, measure_baseline(sampler, clusters), clusters.centers));
 }
 
 // No search on the coreset's rows finds these topics.

@@ -34,32 +34,54 @@ proto::CostProfile measure_profile(CoresetSampler& sampler, MatrixView centers) 
                               centers);
 }
 
+CoresetSample select_rows(const CoresetSample& sample, RowRole role) {
+  std::vector<std::size_t> row_indexes;
+  CoresetSample selected;
+  for (std::size_t row = 0; row < sample.roles.size(); ++row) {
+    if (sample.roles[row] != role) continue;
+    row_indexes.push_back(row);
+    selected.rows.weights.push_back(sample.rows.weights[row]);
+  }
+  selected.rows.points = gather_rows(sample.rows.points, row_indexes);
+  selected.roles.assign(row_indexes.size(), role);
+  return selected;
+}
+
+// Returns the means of the non-empty clusters.
+Float64Matrix refit_centers(WeightedView rows, Float64MatrixView centers, bool is_cosine) {
+  Clustering clustering(rows, is_cosine);
+  clustering.update(centers);
+  const Float64Moments clusters = clustering.compute_best_centers();
+  std::vector<std::size_t> used_clusters;
+  for (std::size_t cluster = 0; cluster < centers.row_count; ++cluster) {
+    if (clusters.weights[cluster] > 0) used_clusters.push_back(cluster);
+  }
+  return gather_rows<double>(clusters.means, used_clusters);
+}
+
+// Both solutions are fitted to the same few rows, so that they have the same sampling error. Neither sees the certain
+// rows or has the centers that serve only those: the centers of older outliers would be a gain that all rows do not
+// offer.
 bool does_short_search_win(CoresetSampler& sampler, const SolverOptions& options, Float64MatrixView warm_centers) {
   CoresetSample sample = sampler.read_rows({0, choose_fraction(sampler, kSearchSize, options.k, kEndAge), kEndAge});
-  std::vector<std::size_t> scored_indexes;
-  CoresetSample scored;
-  for (std::size_t row = 0; row < sample.roles.size(); ++row) {
-    if (sample.roles[row] == RowRole::kTraining) continue;
-    scored_indexes.push_back(row);
-    scored.rows.weights.push_back(sample.rows.weights[row]);
-    scored.roles.push_back(sample.roles[row]);
-  }
-  scored.rows.points = gather_rows(sample.rows.points, scored_indexes);
-  const WeightedPoints rows = remove_validation_rows(std::move(sample));
-  if (scored.roles.empty() || list_distinct_rows(rows.points, options.k + 1).get_row_count() <= options.k) return true;
+  const CoresetSample validation = select_rows(sample, RowRole::kValidation);
+  const WeightedPoints rows = select_rows(sample, RowRole::kTraining).rows;
+  const bool is_mostly_certain = 2 * rows.weights.size() < std::exchange(sample, {}).roles.size();
+  if (is_mostly_certain || validation.roles.empty() ||
+      list_distinct_rows(rows.points, options.k + 1).get_row_count() <= options.k)
+    return true;
 
-  const auto measure_cost = [&](const LocalSearch& search) {
-    const CenterIndex index(search.get_solution().clusters.means, SearchAccuracy::kApproximate);
-    return sum_coreset_costs(scored, index.find_nearest(scored.rows.points));
+  const auto measure_cost = [&](Float64MatrixView centers) {
+    const CenterIndex index(centers, SearchAccuracy::kApproximate, {.row_count = validation.roles.size()});
+    return sum_coreset_costs(validation, index.find_nearest(validation.rows.points));
   };
+  const Float64Matrix refitted_centers = refit_centers(rows, warm_centers, options.is_cosine);
+  const std::size_t k = refitted_centers.get_row_count();
   RandomStream random{options.seed, sampler.get_row_count()};
-  // The warm centers move to their means on the same few rows, so that both solutions have the same sampling error.
-  const ValidatedCost warm_cost =
-      measure_cost(LocalSearch(rows, {.clusters = {.means = Float64Matrix(warm_centers)}}, random, options.is_cosine));
-  Float64Matrix seeds = resize_centers(seed_centers_greedily(rows, options.k, /*trial_count=*/2, random), options.k);
-  const ValidatedCost cold_cost = measure_cost(
-      LocalSearch(rows, {.clusters = {.means = std::move(seeds)}}, random, options.is_cosine).relocate_centers());
-  return compare_costs(warm_cost, cold_cost).is_rival_better();
+  Solution seeds{.clusters = {.means = resize_centers(seed_centers_greedily(rows, k, /*trial_count=*/2, random), k)}};
+  const Solution cold =
+      LocalSearch(rows, std::move(seeds), random, options.is_cosine).relocate_centers().get_solution();
+  return compare_costs(measure_cost(refitted_centers), measure_cost(cold.clusters.means)).is_rival_better();
 }
 
 }  // namespace

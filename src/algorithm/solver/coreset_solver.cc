@@ -11,9 +11,12 @@
 namespace coreset {
 namespace {
 
-// A cold start ends on a sample of this size, and a warm start divides it in two. Refinement does the rest.
+// A cold start ends on a sample of this size. Refinement does the rest.
 constexpr std::size_t kRowsPerCenter = 100;
 constexpr std::size_t kMinRowCount = 32768;
+// A warm start divides that sample in two, but above this row count it takes fewer rows per center.
+constexpr std::size_t kMaxFullWarmRowCount = 131072;
+constexpr std::size_t kMinWarmRowsPerCenter = 64;
 constexpr std::size_t kMaxConvergenceIterationCount = 20;
 // A row's weights, its tracker's entries and its seeding candidates.
 constexpr std::size_t kRowOverheadBytes = 160;
@@ -21,7 +24,9 @@ constexpr std::size_t kRowOverheadBytes = 160;
 constexpr std::size_t kCenterCopyCount = 12;
 
 double choose_half_fraction(std::uint64_t coreset_row_count, std::size_t k) {
-  return std::ceil(choose_final_fraction(coreset_row_count, k) * CoresetSampler::kRangeCount / 2) /
+  const std::size_t row_count =
+      std::max(kMinWarmRowsPerCenter * k, std::clamp(kRowsPerCenter * k, kMinRowCount, kMaxFullWarmRowCount));
+  return std::ceil(choose_sample_fraction(coreset_row_count, row_count) * CoresetSampler::kRangeCount / 2) /
          CoresetSampler::kRangeCount;
 }
 
@@ -91,7 +96,9 @@ double choose_final_fraction(std::uint64_t coreset_row_count, std::size_t k) {
 }
 
 std::uint64_t estimate_solver_bytes(std::uint64_t coreset_row_count, std::size_t k, std::size_t dimension) {
-  const double row_count = 2 * choose_half_fraction(coreset_row_count, k) * static_cast<double>(coreset_row_count);
+  const double row_count =
+      std::max(2 * choose_half_fraction(coreset_row_count, k), choose_final_fraction(coreset_row_count, k)) *
+      static_cast<double>(coreset_row_count);
   return static_cast<std::uint64_t>(row_count) * (dimension * sizeof(float) + kRowOverheadBytes) +
          kCenterCopyCount * k * dimension * sizeof(double);
 }

@@ -27,7 +27,7 @@ constexpr double kMinErrorMultiple = 3;
 // The least squared changes that matter. In two dimensions, centers lose a quarter of the chi-squared distance of the
 // clusters' shares. Weak topics gain 0.5% with this relative change of the covariance.
 constexpr double kMinShareChange = 0.01;
-constexpr double kMinCovarianceChange = 2e-4;
+constexpr double kMinCovarianceChange = 1e-4;
 
 struct ProfileRow {
   std::size_t row;
