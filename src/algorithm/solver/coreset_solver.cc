@@ -61,8 +61,8 @@ std::optional<CoresetSolution> adapt_centers(CoresetSampler& sampler, const Solv
                                              Float64MatrixView centers) {
   if (centers.row_count == 0) return std::nullopt;
   const double fraction = choose_half_fraction(sampler.get_row_count(), options.k);
-  // The validation rows may propose a change, since refinement fits each changed center again to far more rows.
-  const WeightedPoints training = sampler.read_sample(0, fraction);
+  // The second sample only confirms changes, so it keeps its validation rows.
+  const WeightedPoints training = read_fitted_rows(sampler, 0, fraction);
   std::optional<WarmSolution> warm =
       try_warm_start(training, sampler.read_sample(fraction, 2 * fraction), centers, options);
   if (!warm) return std::nullopt;

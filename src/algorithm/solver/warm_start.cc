@@ -21,6 +21,24 @@ constexpr double kMaxSettledGain = 0.01;
 // No relocations follow a round of them that gains less than this fraction of the cost, unless a cluster is empty.
 constexpr double kMinRoundGain = 5e-4;
 constexpr std::uint32_t kMaxIterationCount = 24;
+constexpr std::size_t kBlockRowCount = 4096;
+
+// Returns what `center` gains on the rows that an estimate for `cluster` ignores: those with two nearer centers.
+double measure_distant_gain(const Clustering& clustering, std::size_t cluster, const CenterSet& center) {
+  const auto [points, weights] = clustering.get_rows();
+  const NearestCenterTracker& tracker = clustering.get_tracker();
+  const Assignment& assignment = tracker.get_assignment();
+  std::vector<double> gains(weights.size() / kBlockRowCount + 1);
+  run_parallel_blocks(weights.size(), kBlockRowCount, [&](std::size_t begin, std::size_t end) {
+    double gain = 0;
+    for (std::size_t row = begin; row < end; ++row) {
+      if (assignment.labels[row] != cluster && tracker.get_second_center(row) != cluster)
+        gain += weights[row] * std::max(0.0F, assignment.costs[row] - center.compute_cost(points.get_row(row), 0));
+    }
+    gains[begin / kBlockRowCount] = gain;
+  });
+  return sum_values(gains);
+}
 
 class WarmSearch {
  public:
@@ -112,12 +130,26 @@ class WarmSearch {
     return estimates;
   }
 
+  // A new group of rows may be scattered over many clusters. Only the best split counts it, so that it gets one center.
+  void add_distant_gain(std::vector<RelocationEstimate>& estimates) const {
+    const auto best = std::ranges::max_element(estimates, {}, &RelocationEstimate::split_gain);
+    if (best->split_gain <= 0) return;
+    const auto cluster = static_cast<std::size_t>(best - estimates.begin());
+    Float64Matrix center(best->split_centers.get_view().slice_rows(1, 1));
+    training_.round_cluster_center(cluster, center.get_row(0));
+    const CenterSet center_set(center);
+    best->split_gain += std::min(measure_distant_gain(training_, cluster, center_set),
+                                 measure_distant_gain(held_out_, cluster, center_set));
+  }
+
   std::size_t relocate_centers(std::uint64_t seed) {
     estimates_.resize(options_.k);
     update_confirmed_estimates(training_, held_out_, seed, estimates_);
+    std::vector<RelocationEstimate> estimates = add_label_penalties();
+    add_distant_gain(estimates);
     Float64Matrix means = centers_;
     const std::vector<std::uint32_t> removed_centers =
-        apply_relocations(add_label_penalties(), {.min_gain = get_min_gain()}, means);
+        apply_relocations(estimates, {.min_gain = get_min_gain()}, means);
     // A cluster that only loses an outlier, or gains one, keeps its center.
     const std::vector<double> gains = measure_gains(training_, means);
     for (std::size_t cluster = 0; cluster < options_.k; ++cluster) {
