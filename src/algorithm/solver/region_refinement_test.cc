@@ -29,9 +29,8 @@ struct MemoryLabelCache final : LabelCache {
 class RegionRefinementTest : public testing::Test {
  protected:
   RegionRefinementTest() {
-    std::vector<EncodedSlice> slices;
-    for (std::size_t slice = 0; slice < kSliceCount; ++slice)
-      slices.push_back(encode_test_slice("key", anchors, draw_test_rows(anchors, 6000, random)));
+    std::vector<EncodedSlice> slices(kSliceCount);
+    for (EncodedSlice& slice : slices) slice = encode_test_slice("key", anchors, draw_test_rows(anchors, 6000, random));
     reservoir = open_reservoir(slices, anchors);
   }
 
