@@ -15,7 +15,8 @@ namespace coreset {
 // is the same in every job. Const methods are thread-safe.
 class SampleDirectory {
  public:
-  explicit SampleDirectory(std::size_t site_count = 0) : site_slices_(site_count) {}
+  SampleDirectory() = default;
+  explicit SampleDirectory(std::size_t site_count) : site_slices_(site_count) {}
 
   // Appends a slice, which must outlive the object. Throws kInvalidArgument unless `sample_sizes` has an entry for each
   // of its sites.
