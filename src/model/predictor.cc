@@ -143,10 +143,33 @@ double Predictor::compute_cost(std::span<const T> row, std::size_t center) const
   return sum_squares(row.size(), [&](std::size_t column) { return row[column] - values[column]; });
 }
 
+std::vector<std::uint32_t> Predictor::list_near_rows(MatrixView rows, std::span<const double> max_costs,
+                                                     float rounding_error) const {
+  // No searched row is farther from a center.
+  const double max_distance = 2 * kMaxSearchedMagnitude * std::sqrt(rows.dimension);
+  std::vector<float> bounds(rows.row_count);
+  for (std::size_t row = 0; row < rows.row_count; ++row) {
+    const double distance =
+        std::min(std::sqrt(max_costs[row] / get_cost_factor()) * scale_ + rounding_error, max_distance);
+    const float radius = NearestSoFar::bound_distance_above(static_cast<float>(distance * distance), rows.dimension);
+    bounds[row] = radius * radius;
+  }
+  std::vector<std::uint8_t> is_near(rows.row_count);
+  index_.search_rows(
+      {.rows = rows, .needs_alternatives = false, .bound_factor = 1, .max_costs = bounds},
+      [&](std::size_t row, const NearCenters& nearest) { is_near[row] = nearest.cost <= bounds[row] ? 1 : 0; });
+  std::vector<std::uint32_t> near_rows;
+  for (std::uint32_t row = 0; row < rows.row_count; ++row) {
+    if (is_near[row] != 0) near_rows.push_back(row);
+  }
+  return near_rows;
+}
+
 // Searches in float32, and compares in float64 the centers that rounding or underflow may have put in the wrong order.
 // A row with more of those than the search returns, or one that would overflow, is compared with all centers.
 template <typename T>
-void Predictor::search_index(BasicMatrixView<const T> rows, float max_magnitude, std::span<std::int64_t> labels) const {
+void Predictor::search_index(BasicMatrixView<const T> rows, float max_magnitude, std::span<const double> max_costs,
+                             std::span<std::int64_t> labels) const {
   MatrixView searched_rows;
   if constexpr (std::is_same_v<T, float>) {
     if (has_raw_units_ && max_magnitude <= kMaxSearchedMagnitude) searched_rows = rows;
@@ -184,7 +207,16 @@ void Predictor::search_index(BasicMatrixView<const T> rows, float max_magnitude,
     labels[row] = break_tie(rows.get_row(row), model_.centers, near_centers.label,
                             std::span(near_centers.alternatives.begin(), end));
   };
-  index_.search_rows({.rows = searched_rows, .needs_alternatives = false, .tie_margin = tie_margin}, select_label);
+  std::vector<std::uint32_t> near_rows;
+  if (!max_costs.empty()) {
+    std::fill_n(labels.begin(), rows.row_count, -1);
+    near_rows = list_near_rows(searched_rows, max_costs, tie_margin);
+  }
+  if (max_costs.empty() || !near_rows.empty()) {
+    index_.search_rows(
+        {.rows = searched_rows, .row_indexes = near_rows, .needs_alternatives = false, .tie_margin = tie_margin},
+        select_label);
+  }
   std::vector<std::size_t> unresolved_rows;
   for (std::size_t row = 0; row < rows.row_count; ++row) {
     if (is_unresolved[row] != 0) unresolved_rows.push_back(row);
@@ -204,12 +236,13 @@ void Predictor::find_labels(const PredictorInput<T>& input, std::span<std::int64
                  if (model_.centers.get_view().get_values().size() <= kMaxExhaustiveValueCount) {
                    search_in_float64(rows, model_.centers, labels.subspan(first_row));
                  } else {
-                   search_index(rows, max_magnitude, labels.subspan(first_row));
+                   search_index(rows, max_magnitude, input.max_costs.subspan(input.max_costs.empty() ? 0 : first_row),
+                                labels.subspan(first_row));
                  }
-                 // Between unit vectors, the squared distance is twice the cosine distance.
-                 const double cost_factor = model_.transform.is_cosine ? 0.5 : 1;
                  for (std::size_t row = 0; row < rows.row_count && !costs.empty(); ++row) {
-                   costs[first_row + row] = cost_factor * compute_cost(rows.get_row(row), labels[first_row + row]);
+                   const std::int64_t label = labels[first_row + row];
+                   costs[first_row + row] = label < 0 ? std::numeric_limits<double>::infinity()
+                                                      : get_cost_factor() * compute_cost(rows.get_row(row), label);
                  }
                  for (const std::size_t row : zero_rows) {
                    labels[row] = -1;

@@ -15,6 +15,9 @@ struct PredictorInput {
   BasicMatrixView<const T> rows;
   // The indexes by which errors name zero vectors; by default those in `rows`.
   std::span<const std::uint64_t> row_indexes;
+  // Empty, or one entry per row. If all centers cost more, find_labels may give the row the label -1 and an infinite
+  // cost.
+  std::span<const double> max_costs;
 };
 
 // Applies a model on the compute threads, with memory that does not grow with the row count. Thread-safe.
@@ -45,7 +48,14 @@ class Predictor {
   void visit_blocks(const PredictorInput<T>& input, const Body& body) const;
 
   template <typename T>
-  void search_index(BasicMatrixView<const T> rows, float max_magnitude, std::span<std::int64_t> labels) const;
+  void search_index(BasicMatrixView<const T> rows, float max_magnitude, std::span<const double> max_costs,
+                    std::span<std::int64_t> labels) const;
+  // Returns the rows that may have a center within their max_costs. Each is `rounding_error` from its exact value, at
+  // most.
+  [[nodiscard]] std::vector<std::uint32_t> list_near_rows(MatrixView rows, std::span<const double> max_costs,
+                                                          float rounding_error) const;
+  // Between unit vectors, the squared distance is twice the cosine distance.
+  [[nodiscard]] double get_cost_factor() const { return model_.transform.is_cosine ? 0.5 : 1; }
   template <typename T>
   [[nodiscard]] double compute_cost(std::span<const T> row, std::size_t center) const;
 

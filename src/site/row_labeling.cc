@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <array>
 #include <bit>
-#include <cmath>
-#include <limits>
 #include <numeric>
 #include <optional>
 
@@ -12,7 +10,8 @@
 #include "base/hash.h"
 #include "base/matrix_operations.h"
 #include "features/column_transform.h"
-#include "model/predictor.h"
+#include "model/label_updater.h"
+#include "site/earlier_labels.h"
 #include "site/row_scan.h"
 
 namespace coreset {
@@ -21,6 +20,7 @@ namespace {
 // Enough rows to occupy every thread.
 constexpr std::size_t kMinBatchRowCount = 8192;
 constexpr std::size_t kMaxBatchValueCount = std::size_t{8} << 20;
+constexpr std::size_t kBlockRowCount = 8192;
 
 Model make_model(Float64Matrix centers, const proto::RowTransform& message) {
   ColumnTransform transform = decode_transform(message, centers.get_dimension());
@@ -43,71 +43,77 @@ Float64Matrix add_origins(std::span<const SnapshotSegment> segments, MatrixView 
   return source_rows;
 }
 
-// Labels rows with one job's centers, in that job's units.
+struct RowLabels {
+  std::vector<std::int64_t> labels;
+  std::vector<double> costs;
+};
+
+// Labels rows with one job's centers, in that job's units. Builds its indexes on first use.
 class Labeler {
  public:
   Labeler(const proto::JobSetup& setup, const proto::RowTransform& transform, std::string_view centers, bool is_float64)
-      : predictor_(make_model(parse_as_float64(centers, is_float64, setup.dimension(), "centers"), transform)) {}
+      : model_(make_model(parse_as_float64(centers, is_float64, setup.dimension(), "centers"), transform)),
+        checksums_(compute_center_checksums(model_)) {}
 
-  [[nodiscard]] int get_center_count() const {
-    return static_cast<int>(predictor_.get_model().centers.get_row_count());
+  [[nodiscard]] std::span<const std::uint64_t> get_checksums() const { return checksums_; }
+  [[nodiscard]] int get_center_count() const { return static_cast<int>(checksums_.size()); }
+  [[nodiscard]] bool has_centers(std::span<const std::uint64_t> checksums) const {
+    return std::ranges::equal(checksums, checksums_);
   }
 
-  // `source_rows` is a result of add_origins. `costs` is empty, or has one entry per row.
-  void label_rows(MatrixView rows, Float64MatrixView source_rows, std::vector<std::int32_t>& labels,
-                  std::span<double> costs = {}) const {
-    Buffer<std::int64_t> wide_labels(rows.row_count);
-    source_rows.row_count == 0 ? predictor_.find_labels<float>({rows}, wide_labels, costs)
-                               : predictor_.find_labels<double>({source_rows}, wide_labels, costs);
-    labels.assign(wide_labels.begin(), wide_labels.end());
+  template <typename T>
+  void find_labels(BasicMatrixView<const T> rows, RowLabels& result) {
+    get_predictor().find_labels<T>({rows}, result.labels, result.costs);
   }
 
-  // Fills the labels and distances of `output`, and adds the rows to `summary`. Batch sizes depend on the holder's
-  // files, so `summary` must not depend on them.
-  void label_batch(const RowBatch& batch, Float64MatrixView source_rows, std::uint64_t first_row_index,
-                   LabelBatch& output, proto::LabelSummary& summary) const {
-    Buffer<double> costs(batch.rows.get_row_count());
-    label_rows(batch.rows, source_rows, output.labels, costs);
-    const bool is_cosine = predictor_.get_model().transform.is_cosine;
-    output.distances.assign(costs.size(), std::numeric_limits<float>::quiet_NaN());
-    std::uint64_t digest = summary.digest();
-    for (std::size_t row = 0; row < costs.size(); ++row) {
-      const std::int32_t label = output.labels[row];
-      if (label == kNoLabel) continue;
-      const double weight = batch.weights.empty() ? 1 : batch.weights[row];
-      output.distances[row] = static_cast<float>(is_cosine ? costs[row] : std::sqrt(costs[row]));
-      ++(*summary.mutable_cluster_sizes())[label];
-      (*summary.mutable_cluster_weights())[label] += weight;
-      (*summary.mutable_cluster_costs())[label] += weight * costs[row];
-      digest += compute_checksum(std::array{label, std::bit_cast<std::int32_t>(output.distances[row])},
-                                 first_row_index + row);
+  // `result` has the labels under the centers of `earlier_checksums`, which are the same in every call.
+  template <typename T>
+  void update_labels(BasicMatrixView<const T> rows, std::span<const std::uint64_t> earlier_checksums,
+                     RowLabels& result) {
+    if (has_centers(earlier_checksums)) return;
+    if (!updater_ && is_update_faster(list_changed_centers(earlier_checksums, checksums_).size(), checksums_.size()))
+      updater_.emplace(get_predictor(), earlier_checksums, checksums_);
+    if (updater_) {
+      updater_->update_labels<T>(rows, result.labels, result.costs);
+    } else {
+      find_labels(rows, result);
     }
-    summary.set_zero_vector_count(summary.zero_vector_count() + std::ranges::count(output.labels, kNoLabel));
-    summary.set_digest(digest);
   }
 
  private:
-  Predictor predictor_;
+  const Predictor& get_predictor() { return predictor_ ? *predictor_ : predictor_.emplace(std::move(model_)); }
+
+  Model model_;  // Moved to predictor_.
+  std::vector<std::uint64_t> checksums_;
+  std::optional<Predictor> predictor_;
+  std::optional<LabelUpdater> updater_;
 };
 
-// Divides consecutive batches at the ends of the input files, and adds each row's file, index in it and ID.
-class FileSplitter {
+// Divides consecutive rows into blocks that depend only on the input files' row counts, and names each one's file.
+class BlockSplitter {
  public:
-  FileSplitter(std::vector<IngestedFile> files, const LabelDirectory::BatchSink& append_batch)
+  BlockSplitter(std::vector<IngestedFile> files, const LabelDirectory::BatchSink& append_batch)
       : files_(std::move(files)), append_batch_(append_batch) {}
 
-  void append_rows(RowBatch& rows, const LabelBatch& labels) {
-    for (std::size_t first = 0; first < labels.labels.size(); first += part_.labels.size()) {
+  // Moves the IDs out of `rows`.
+  void append_rows(LabelBatch& rows) {
+    for (std::size_t first = 0, count = 0; first < rows.labels.size(); first += count) {
       IngestedFile& file = files_.at(file_index_);
-      const std::size_t count = std::min(file.row_count, labels.labels.size() - first);
-      part_.file = file.name;
-      part_.labels.assign_range(std::span(labels.labels).subspan(first, count));
-      part_.distances.assign_range(std::span(labels.distances).subspan(first, count));
-      part_.file_row_indexes.assign_range(std::span(rows.file_row_indexes).subspan(first, count));
-      if (!file.has_row_indexes) part_.file_row_indexes.clear();
-      if (!rows.ids.empty()) part_.ids.assign_range(std::span(rows.ids).subspan(first, count) | std::views::as_rvalue);
-      append_batch_(part_);
+      count = std::min({file.row_count, rows.labels.size() - first, kBlockRowCount - block_.labels.size()});
+      const auto append_column = [&](auto column) {
+        if (!(rows.*column).empty())
+          (block_.*column).append_range(std::span(rows.*column).subspan(first, count) | std::views::as_rvalue);
+      };
+      append_column(&LabelBatch::ids);
+      append_column(&LabelBatch::labels);
+      append_column(&LabelBatch::costs);
+      append_column(&LabelBatch::weights);
+      if (file.has_row_indexes) append_column(&LabelBatch::file_row_indexes);
       file.row_count -= count;
+      if (file.row_count > 0 && block_.labels.size() < kBlockRowCount) continue;
+      block_.file = file.name;
+      append_batch_(block_);
+      block_ = {};
       if (file.row_count == 0) ++file_index_;
     }
   }
@@ -116,8 +122,153 @@ class FileSplitter {
   std::vector<IngestedFile> files_;  // With the rows that remain.
   std::size_t file_index_ = 0;
   const LabelDirectory::BatchSink& append_batch_;
-  LabelBatch part_;
+  LabelBatch block_;
 };
+
+// One attempt to write a job's label file.
+class LabelingPass {
+ public:
+  // All arguments outlive the object.
+  LabelingPass(const Snapshot& snapshot, const LabelingTask& task, const std::stop_token& stop_token)
+      : snapshot_(snapshot),
+        stop_token_(stop_token),
+        labeler_(task.setup, task.transform, task.centers.centers(), task.setup.has_float64_centers()),
+        header_(snapshot.make_label_header()) {
+    if (task.centers.has_previous_transform()) {
+      previous_labeler_.emplace(task.setup, task.centers.previous_transform(), task.centers.previous_centers(),
+                                task.centers.has_float64_previous_centers());
+      moves_.emplace(std::max(labeler_.get_center_count(), previous_labeler_->get_center_count()));
+    }
+    header_.set_is_cosine(task.transform.should_normalize());
+    header_.mutable_center_checksums()->Assign(labeler_.get_checksums().begin(), labeler_.get_checksums().end());
+    summary_.mutable_cluster_sizes()->resize(labeler_.get_center_count(), 0);
+    summary_.mutable_cluster_weights()->resize(labeler_.get_center_count(), 0);
+    summary_.mutable_cluster_costs()->resize(labeler_.get_center_count(), 0);
+  }
+
+  [[nodiscard]] const proto::LabelHeader& get_header() const { return header_; }
+
+  // `earlier` may be null.
+  proto::LabelSummary write_labels(const LabelDirectory& directory, const std::string& job_id, EarlierLabels* earlier) {
+    const proto::LabelHeader& earlier_header =
+        earlier == nullptr ? proto::LabelHeader::default_instance() : earlier->get_header();
+    const bool has_same_centers =
+        labeler_.has_centers(earlier_header.center_checksums()) &&
+        (!previous_labeler_ || previous_labeler_->has_centers(earlier_header.center_checksums()));
+    directory.write_labels(job_id, header_, [&](const LabelDirectory::BatchSink& append_batch) {
+      // A later purge finds the file by its header.
+      snapshot_.check_not_purged();
+      BlockSplitter splitter(snapshot_.list_files(), append_batch);
+      for (const PartitionRun& run : list_partition_runs(header_, earlier_header)) {
+        if (earlier == nullptr || !run.earlier_first_row) {
+          scan_run(run, nullptr, 0, splitter);
+        } else if (has_same_centers) {
+          copy_run(run, *earlier, *run.earlier_first_row, splitter);
+        } else {
+          scan_run(run, earlier, *run.earlier_first_row, splitter);
+        }
+      }
+    });
+    summary_.set_cost(std::accumulate(summary_.cluster_costs().begin(), summary_.cluster_costs().end(), 0.0));
+    if (moves_) *summary_.mutable_moves() = moves_->get_moves();
+    return std::move(summary_);
+  }
+
+ private:
+  void copy_run(const PartitionRun& run, EarlierLabels& earlier, std::uint64_t earlier_first_row,
+                BlockSplitter& splitter) {
+    for (std::uint64_t row = 0; row < run.row_count;) {
+      if (stop_token_.stop_requested())
+        throw Error(ErrorCode::kCancelled, "the scan was cancelled at row_index={}", run.first_row + row);
+      LabelBatch& block = earlier.read_block(earlier_first_row + row);
+      count_rows(block, block.labels, run.first_row + row);
+      splitter.append_rows(block);
+      row += block.labels.size();
+    }
+  }
+
+  void scan_run(const PartitionRun& run, EarlierLabels* earlier, std::uint64_t earlier_first_row,
+                BlockSplitter& splitter) {
+    const std::vector<SnapshotSegment>& segments = snapshot_.list_segments();
+    const std::size_t min_batch_row_count = std::min({kMinBatchRowCount, std::size_t{8} * labeler_.get_center_count(),
+                                                      kMaxBatchValueCount / snapshot_.get_version().dimension()});
+    const std::unique_ptr<RowReader> reader = snapshot_.open_reader(run.first_partition, run.partition_count);
+    RowLabels current;
+    RowLabels previous;
+    scan_rows(*reader, min_batch_row_count, stop_token_, [&](RowBatch& batch, std::uint64_t row) {
+      current.labels.resize(batch.rows.get_row_count());
+      current.costs.resize(batch.rows.get_row_count());
+      std::span<const std::uint64_t> earlier_checksums;
+      if (earlier != nullptr) {
+        earlier->read_labels(earlier_first_row + row, current.labels, current.costs);
+        earlier_checksums = earlier->get_header().center_checksums();
+      }
+      const Float64Matrix source_rows = add_origins(segments, batch.rows, run.first_row + row);
+      source_rows.get_row_count() == 0 ? label_batch<float>(batch.rows, earlier_checksums, current, previous)
+                                       : label_batch<double>(source_rows, earlier_checksums, current, previous);
+      LabelBatch output{.ids = std::move(batch.ids),
+                        .labels = {current.labels.begin(), current.labels.end()},
+                        .costs = current.costs,
+                        .file_row_indexes = std::move(batch.file_row_indexes),
+                        .weights = std::move(batch.weights)};
+      count_rows(output, std::vector<std::int32_t>(previous.labels.begin(), previous.labels.end()),
+                 run.first_row + row);
+      splitter.append_rows(output);
+    });
+  }
+
+  // Unless `earlier_checksums` is empty, `current` has the labels under those centers. Sets `previous` to the labels
+  // under the comparison job's centers, if there is one.
+  template <typename T>
+  void label_batch(BasicMatrixView<const T> rows, std::span<const std::uint64_t> earlier_checksums, RowLabels& current,
+                   RowLabels& previous) {
+    const bool has_previous_labels = previous_labeler_ && previous_labeler_->has_centers(earlier_checksums);
+    if (has_previous_labels) previous = current;
+    earlier_checksums.empty() ? labeler_.find_labels(rows, current)
+                              : labeler_.update_labels(rows, earlier_checksums, current);
+    if (!previous_labeler_ || has_previous_labels) return;
+    previous = current;
+    previous_labeler_->update_labels(rows, labeler_.get_checksums(), previous);
+  }
+
+  // Batch sizes depend on the holder's files, so the summary must not depend on them.
+  void count_rows(const LabelBatch& batch, std::span<const std::int32_t> previous_labels, std::uint64_t first_row) {
+    std::uint64_t digest = summary_.digest();
+    for (std::size_t row = 0; row < batch.labels.size(); ++row) {
+      const std::int32_t label = batch.labels[row];
+      if (label == kNoLabel) continue;
+      const double weight = batch.weights.empty() ? 1 : batch.weights[row];
+      const float distance = convert_to_distance(batch.costs[row], header_.is_cosine());
+      ++(*summary_.mutable_cluster_sizes())[label];
+      (*summary_.mutable_cluster_weights())[label] += weight;
+      (*summary_.mutable_cluster_costs())[label] += weight * batch.costs[row];
+      digest += compute_checksum(std::array{label, std::bit_cast<std::int32_t>(distance)}, first_row + row);
+    }
+    summary_.set_zero_vector_count(summary_.zero_vector_count() + std::ranges::count(batch.labels, kNoLabel));
+    summary_.set_digest(digest);
+    if (moves_) moves_->add_rows(previous_labels, batch.labels);
+  }
+
+  const Snapshot& snapshot_;
+  const std::stop_token& stop_token_;
+  Labeler labeler_;
+  std::optional<Labeler> previous_labeler_;
+  proto::LabelHeader header_;
+  proto::LabelSummary summary_;
+  std::optional<MoveCounter> moves_;
+};
+
+proto::LabelSummary write_label_file(const Snapshot& snapshot, const LabelingTask& task,
+                                     const LabelDirectory& directory, const std::stop_token& stop_token) {
+  LabelingPass pass(snapshot, task, stop_token);
+  std::optional<EarlierLabels> earlier = EarlierLabels::find_best_file(directory, pass.get_header());
+  try {
+    return pass.write_labels(directory, task.job_id, earlier ? &*earlier : nullptr);
+  } catch (const Error&) {
+    if (!earlier || !earlier->has_failed()) throw;
+  }
+  return LabelingPass(snapshot, task, stop_token).write_labels(directory, task.job_id, nullptr);
+}
 
 double compute_rounding_cost(std::span<const double> columns, const proto::RowTransform& transform) {
   // Rounding turns a raw vector by at most 2^-24, which is the precision of the labels' distances.
@@ -135,46 +286,15 @@ double compute_rounding_cost(std::span<const double> columns, const proto::RowTr
 
 proto::LabelSummary label_rows(const Snapshot& snapshot, const LabelingTask& task, const LabelDirectory& directory,
                                const std::stop_token& stop_token) {
-  const proto::AssignCenters& centers = task.centers;
-  const Labeler labeler(task.setup, task.transform, centers.centers(), task.setup.has_float64_centers());
-  proto::LabelSummary summary;
-  summary.mutable_cluster_sizes()->resize(labeler.get_center_count(), 0);
-  summary.mutable_cluster_weights()->resize(labeler.get_center_count(), 0);
-  summary.mutable_cluster_costs()->resize(labeler.get_center_count(), 0);
-  std::optional<Labeler> previous_labeler;
-  if (centers.has_previous_transform()) {
-    previous_labeler.emplace(task.setup, centers.previous_transform(), centers.previous_centers(),
-                             centers.has_float64_previous_centers());
-  }
-  MoveCounter moves(std::max(labeler.get_center_count(), previous_labeler ? previous_labeler->get_center_count() : 0));
-  const std::size_t min_batch_row_count = std::min(
-      {kMinBatchRowCount, std::size_t{8} * labeler.get_center_count(), kMaxBatchValueCount / task.setup.dimension()});
-
-  const std::vector<SnapshotSegment>& segments = snapshot.list_segments();
   snapshot.check_files();
-  const std::unique_ptr<RowReader> reader = snapshot.open_reader();
-  directory.write_labels(task.job_id, snapshot.make_label_header(), [&](const LabelDirectory::BatchSink& append_batch) {
-    // A later purge finds the file by its header.
-    snapshot.check_not_purged();
-    FileSplitter splitter(snapshot.list_files(), append_batch);
-    LabelBatch output;
-    std::vector<std::int32_t> previous_labels;
-    scan_rows(*reader, min_batch_row_count, stop_token, [&](RowBatch& batch, std::uint64_t first_row_index) {
-      const Float64Matrix source_rows = add_origins(segments, batch.rows, first_row_index);
-      if (previous_labeler) previous_labeler->label_rows(batch.rows, source_rows, previous_labels);
-      labeler.label_batch(batch, source_rows, first_row_index, output, summary);
-      if (previous_labeler) moves.add_rows(previous_labels, output.labels);
-      splitter.append_rows(batch, output);
-    });
-  });
+  const double rounding_cost = compute_rounding_cost(snapshot.sum_rounding_errors(), task.transform);
+  proto::LabelSummary summary = write_label_file(snapshot, task, directory, stop_token);
   // A release may have looked for the file just before it appeared.
   if (stop_token.stop_requested()) {
     directory.remove_labels(task.job_id);
     throw Error(ErrorCode::kCancelled, "job_id={} was cancelled", task.job_id);
   }
-  summary.set_cost(std::accumulate(summary.cluster_costs().begin(), summary.cluster_costs().end(), 0.0));
-  summary.set_rounding_cost(compute_rounding_cost(snapshot.sum_rounding_errors(), task.transform));
-  if (previous_labeler) *summary.mutable_moves() = moves.get_moves();
+  summary.set_rounding_cost(rounding_cost);
   return summary;
 }
 

@@ -1,4 +1,4 @@
-// Mutates the blocks of a label file of format 2, stores them with correct checksums, and reads the file.
+// Mutates the blocks of a label file of format 3, stores them with correct checksums, and reads the file.
 #include "base/bytes.h"
 #include "base/fuzz_input.h"
 #include "base/hash.h"
@@ -8,7 +8,7 @@
 namespace coreset {
 namespace {
 
-constexpr BlockFileFormat kFormat{.header = "coreset labels 2\n"};
+constexpr BlockFileFormat kFormat{.header = "coreset labels 3\n"};
 
 std::vector<std::string> make_blocks() {
   MemoryFileSystem disk;

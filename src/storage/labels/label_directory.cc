@@ -1,6 +1,7 @@
 #include "storage/labels/label_directory.h"
 
 #include <algorithm>
+#include <array>
 #include <utility>
 
 #include "base/bytes.h"
@@ -14,13 +15,19 @@
 namespace coreset {
 namespace {
 
-// The first block is a LabelHeader. Each further one is a 64-bit row count, the rows' labels, distances and IDs, the
-// file's name encoded like an ID, and a 64-bit count of row indexes followed by those; the remaining rows are
+// The first block is a LabelHeader. Each further one is a 64-bit row count, the rows' labels, costs, weights and IDs,
+// the file's name encoded like an ID, and a 64-bit count of row indexes followed by those; the remaining rows are
 // consecutive. The last block has a row count of 0.
-constexpr BlockFileFormat kFormat{
-    .header = "coreset labels 2\n", .name = "label file", .remedy = "run `coreset assign` again"};
-// The first block is the IdType, and the others end after the IDs.
-constexpr BlockFileFormat kFormat1{.header = "coreset labels 1\n", .name = kFormat.name, .remedy = kFormat.remedy};
+constexpr int kFormatVersion = 3;
+// Format 2 has distances in place of costs and weights. In format 1, the first block is also just the IdType, and the
+// others end after the IDs.
+constexpr std::array<std::string_view, kFormatVersion> kFirstLines = {"coreset labels 1\n", "coreset labels 2\n",
+                                                                      "coreset labels 3\n"};
+constexpr std::string_view kRemedy = "run `coreset assign` again";
+
+BlockFileFormat get_format(int version) {
+  return {.header = kFirstLines.at(version - 1), .name = "label file", .remedy = kRemedy};
+}
 
 // A file's name is <job digest>-<unix_ms>-<random value> and one of these.
 constexpr std::string_view kCompleteExtension = ".labels";
@@ -30,7 +37,8 @@ std::string encode_batch(const LabelBatch& batch) {
   std::string block;
   append_value(block, std::uint64_t{batch.labels.size()});
   block += view_bytes(batch.labels);
-  block += view_bytes(batch.distances);
+  block += view_bytes(batch.costs);
+  block += view_bytes(batch.weights);
   append_encoded_ids(block, batch.ids);
   append_encoded_ids(block, {&batch.file, 1});
   std::span<const std::uint64_t> indexes = batch.file_row_indexes;
@@ -44,21 +52,25 @@ std::string encode_batch(const LabelBatch& batch) {
 
 std::string get_job_digest(const std::string& file_name) { return file_name.substr(0, file_name.find('-')); }
 
-bool has_format_1(FileSystem& file_system, const std::filesystem::path& path) {
-  std::string header(kFormat1.header.size(), '\0');
-  file_system.open_file(path)->read_at(0, header);
-  return header == kFormat1.header;
+// BlockFileReader refuses a file of an unknown version.
+int read_format_version(FileSystem& file_system, const std::filesystem::path& path) {
+  std::string line(kFirstLines.front().size(), '\0');
+  file_system.open_file(path)->read_at(0, line);
+  int version = 1;
+  while (version < kFormatVersion && line != get_format(version).header) ++version;
+  return version;
 }
 
 }  // namespace
 
 LabelReader::LabelReader(FileSystem& file_system, const std::filesystem::path& path, const std::string& job_id)
-    : is_format_1_(has_format_1(file_system, path)),
-      file_(file_system, path, is_format_1_ ? kFormat1 : kFormat,
-            compute_checksum(is_format_1_ ? job_id : get_job_digest(path.filename()))) {
+    : format_version_(read_format_version(file_system, path)),
+      file_(file_system, path, get_format(format_version_),
+            compute_checksum(format_version_ == 1 ? job_id : get_job_digest(path.filename()))) {
   const std::string block = file_.read_block();
-  id_type_ = is_format_1_ ? ByteReader(block, "label file header").read_value<IdType>()
-                          : static_cast<IdType>(header_.emplace(parse_message<proto::LabelHeader>(block)).id_type());
+  id_type_ = format_version_ == 1
+                 ? ByteReader(block, "label file header").read_value<IdType>()
+                 : static_cast<IdType>(header_.emplace(parse_message<proto::LabelHeader>(block)).id_type());
 }
 
 bool LabelReader::read_batch(LabelBatch& batch) {
@@ -66,18 +78,25 @@ bool LabelReader::read_batch(LabelBatch& batch) {
   ByteReader reader(block, "label block");
   const auto row_count = reader.read_value<std::uint64_t>();
   batch.labels = reader.read_vector<std::int32_t>(row_count);
-  batch.distances = reader.read_vector<float>(row_count);
+  const proto::LabelHeader& header = header_ ? *header_ : proto::LabelHeader::default_instance();
+  const bool has_costs = format_version_ >= 3;
+  batch.costs = reader.read_vector<double>(has_costs ? row_count : 0);
+  batch.weights = reader.read_vector<double>(has_costs && header.has_weights() ? row_count : 0);
+  batch.distances = reader.read_vector<float>(has_costs ? 0 : row_count);
+  batch.distances.resize(row_count);
+  std::ranges::transform(batch.costs, batch.distances.begin(),
+                         [&](double cost) { return convert_to_distance(cost, header.is_cosine()); });
   batch.ids.resize(id_type_ == IdType::kNone ? 0 : row_count);
   for (std::string& id : batch.ids) id = read_encoded_id(reader);
   batch.file.clear();
   std::vector<std::uint64_t>& indexes = batch.file_row_indexes;
   indexes.clear();
-  if (!is_format_1_) {
+  if (format_version_ > 1) {
     batch.file = read_encoded_id(reader);
     indexes = reader.read_vector<std::uint64_t>(reader.read_value<std::uint64_t>());
     if (indexes.size() > row_count) {
       throw Error(ErrorCode::kDataLoss, "label block has row_index_count={}, expected at most row_count={}; {}",
-                  indexes.size(), row_count, kFormat.remedy);
+                  indexes.size(), row_count, kRemedy);
     }
     while (!indexes.empty() && indexes.size() < row_count) indexes.push_back(indexes.back() + 1);
   }
@@ -106,7 +125,7 @@ void LabelDirectory::write_labels(const std::string& job_id, const proto::LabelH
       path_ / fmt::format("{}-{}-{:016x}{}", prefix, runtime_.get_unix_time().count(), runtime_.generate_identifier(),
                           kIncompleteExtension);
   try {
-    BlockFileWriter file(file_system_, temporary_path, kFormat, compute_checksum(prefix));
+    BlockFileWriter file(file_system_, temporary_path, get_format(kFormatVersion), compute_checksum(prefix));
     file.append_block(header.SerializeAsString());
     produce_batches([&](const LabelBatch& batch) { file.append_block(encode_batch(batch)); });
     file.append_block(encode_batch({}));
@@ -142,7 +161,20 @@ LabelReader LabelDirectory::open_labels(const std::string& job_id) const {
   }
   throw Error(ErrorCode::kNotFound,
               "directory {} has no labels of job_id={}: they have expired, or this is not the site's host or disk; {}",
-              path_.string(), job_id, kFormat.remedy);
+              path_.string(), job_id, kRemedy);
+}
+
+void LabelDirectory::visit_files(const std::function<void(LabelReader)>& visit_file) const {
+  for (const std::string& name : list_files("")) {
+    if (!name.ends_with(kCompleteExtension)) continue;
+    std::optional<LabelReader> reader;
+    try {
+      reader.emplace(file_system_, path_ / name, "");
+    } catch (const Error&) {
+      continue;
+    }
+    if (const auto& header = reader->get_header(); header && header->site() == site_) visit_file(std::move(*reader));
+  }
 }
 
 std::vector<std::string> LabelDirectory::list_job_digests() const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cmath>
 #include <cstddef>
 #include <cstdint>
 #include <filesystem>
@@ -19,14 +20,21 @@ namespace coreset {
 // The label of a row that belongs to no cluster.
 inline constexpr std::int32_t kNoLabel = -1;
 
+inline float convert_to_distance(double cost, bool is_cosine) {
+  return static_cast<float>(is_cosine ? cost : std::sqrt(cost));
+}
+
 // Consecutive rows of one input file.
 struct LabelBatch {
   std::vector<std::string> ids;  // Empty for IdType::kNone.
   std::vector<std::int32_t> labels;
-  std::vector<float> distances;
+  // Squared or cosine distances, and NaN for kNoLabel. Empty in a label file of format 1 or 2.
+  std::vector<double> costs;
   // The input's name at ingest, and each row's index in it. Both are empty in a label file of format 1.
   std::string file;
   std::vector<std::uint64_t> file_row_indexes;
+  std::vector<double> weights;   // Empty unless LabelHeader.has_weights.
+  std::vector<float> distances;  // Set by LabelReader, and ignored when writing.
 };
 
 // Reads one job's labels in row order. Throws kDataLoss if the file is damaged. Not thread-safe.
@@ -42,7 +50,7 @@ class LabelReader {
   bool read_batch(LabelBatch& batch);
 
  private:
-  bool is_format_1_;
+  int format_version_;
   BlockFileReader file_;
   std::optional<proto::LabelHeader> header_;
   IdType id_type_ = IdType::kNone;
@@ -71,6 +79,9 @@ class LabelDirectory {
   [[nodiscard]] bool has_labels(const std::string& job_id) const;
   // Throws kNotFound if the job has no complete file, and kDataLoss if its file is another site's.
   [[nodiscard]] LabelReader open_labels(const std::string& job_id) const;
+
+  // Calls `visit_file` for each complete file of this site that has a header, and skips those that cannot be opened.
+  void visit_files(const std::function<void(LabelReader)>& visit_file) const;
 
   // Returns compute_digest of the ID of each job that has a file, even one that is being written.
   [[nodiscard]] std::vector<std::string> list_job_digests() const;

@@ -19,10 +19,10 @@ class LabelDirectoryTest : public testing::Test {
     directory.write_labels(job_id, header, [](const LabelDirectory::BatchSink& append_batch) {
       append_batch({.ids = {"a", "", "b"},
                     .labels = {2, kNoLabel, 1},
-                    .distances = {0.5, 0, 1},
+                    .costs = {0.25, 0, 1},
                     .file = "x.csv",
                     .file_row_indexes = {0, 4, 5}});
-      append_batch({.ids = {"c"}, .labels = {0}, .distances = {3}, .file = "y.csv", .file_row_indexes = {1}});
+      append_batch({.ids = {"c"}, .labels = {0}, .costs = {9}, .file = "y.csv", .file_row_indexes = {1}});
     });
   }
 
@@ -97,7 +97,7 @@ TEST_F(LabelDirectoryTest, BlockWithMoreRowIndexesThanRowsIsRefused) {
   proto::LabelHeader header;
   header.set_site("a");
   directory.write_labels("job", header, [](const LabelDirectory::BatchSink& append_batch) {
-    append_batch({.labels = {0}, .distances = {3}, .file = "x.csv", .file_row_indexes = {1, 5}});
+    append_batch({.labels = {0}, .costs = {9}, .file = "x.csv", .file_row_indexes = {1, 5}});
   });
   LabelBatch batch;
   EXPECT_ERROR(directory.open_labels("job").read_batch(batch), ErrorCode::kDataLoss,

@@ -194,6 +194,7 @@ std::vector<IngestedFile> Snapshot::list_files() const {
 proto::LabelHeader Snapshot::make_label_header() const {
   proto::LabelHeader header;
   header.set_id_type(static_cast<std::uint32_t>(find_id_type(partitions_)));
+  header.set_has_weights(!partitions_.empty() && partitions_.front()->get_entry().layout().has_weights());
   header.set_site(context_.site);
   header.set_dataset(context_.dataset);
   for (const auto& partition : partitions_) {
@@ -302,8 +303,11 @@ std::vector<double> Snapshot::read_weights(std::size_t segment_index) const {
 
 bool Snapshot::is_generated() const { return std::ranges::all_of(partitions_, &StoredPartition::is_generated); }
 
-std::unique_ptr<RowReader> Snapshot::open_reader() const {
-  return std::make_unique<SnapshotReader>(partitions_, version_.dimension());
+std::unique_ptr<RowReader> Snapshot::open_reader() const { return open_reader(0, partitions_.size()); }
+
+std::unique_ptr<RowReader> Snapshot::open_reader(std::size_t first_partition, std::size_t partition_count) const {
+  return std::make_unique<SnapshotReader>(Partitions(partitions_).subspan(first_partition, partition_count),
+                                          version_.dimension());
 }
 
 }  // namespace coreset

@@ -57,6 +57,8 @@ class Snapshot final : public SegmentSource {
   // their files. No batch spans two files. The batches are verified once read_batch has returned false. The snapshot
   // must outlive the reader.
   [[nodiscard]] std::unique_ptr<RowReader> open_reader() const;
+  // The same for some partitions, which are indexed as in make_label_header.
+  [[nodiscard]] std::unique_ptr<RowReader> open_reader(std::size_t first_partition, std::size_t partition_count) const;
 
  private:
   [[nodiscard]] std::size_t find_partition(std::uint64_t row_index) const;

@@ -360,7 +360,7 @@ struct SiteFixture {
     const auto snapshot = open_snapshot(version);
     const std::vector<std::string> ids = read_all_batches(*snapshot).ids;
     open_store().locate_labels().write_labels(job_id, snapshot->make_label_header(), [&](const auto& append_batch) {
-      append_batch(LabelBatch{ids, std::vector<std::int32_t>(ids.size()), std::vector<float>(ids.size())});
+      append_batch(LabelBatch{ids, std::vector<std::int32_t>(ids.size()), std::vector<double>(ids.size())});
     });
   }
   std::shared_ptr<const Snapshot> open_snapshot(const proto::SiteVersion& version) {
