@@ -57,6 +57,10 @@ At k = 5,000 with 2.5 million coreset rows, an inherited night stores 9.6 MB of 
 The coordinator takes 5.9 CPU seconds to load and decode the rows once, of which 2.4 run during the first round trips, and 1.0 for their moments.
 The rounding cost took 0.35 µs a row and needs a second dequantization, so an eighth of the rows now estimates it.
 
+A linked row keeps its cluster from the earlier result unless a changed center is nearer, so only new rows and those of changed centers search all centers.
+On `embeddings` with k = 1,000 and 568,000 coreset rows, that lowered the coordinator's CPU time from 7.6 and 7.4 s to 6.6 s on the third and fourth nights; the gain grows with k.
+The second night gains nothing, since a cold job calibrates to its last round's centers and not to its final ones.
+
 ## What went wrong
 
 - The result's digest first covered the parts' keys, and so the partitions' names and bytes. Rows with -0 in place of 0 then had another digest.
@@ -68,5 +72,4 @@ The rounding cost took 0.35 µs a row and needs a second dequantization, so an e
 
 ## Not done
 
-The first night's links start only when all slices are stored, because the rate needs the whole reservoir's summary. Calibration searches all
-centers for every row; exact labels kept between nights would save an estimated 3 CPU seconds.
+The first night's links start only when all slices are stored, because the rate needs the whole reservoir's summary.

@@ -5,11 +5,12 @@
 #include <numeric>
 #include <ranges>
 
+#include "algorithm/coreset/row_relabeling.h"
 #include "base/hash.h"
 #include "base/parallel.h"
 #include "base/task_context.h"
+#include "coordinator/results/earlier_clusters.h"
 #include "coordinator/results/stored_calibration.h"
-#include "kernels/nearest/center_index.h"
 
 namespace coreset {
 namespace {
@@ -28,13 +29,20 @@ struct PartBatch {
 // Assigns the rows of parts to their nearest centers. Thread-safe.
 class PartLabeler {
  public:
-  PartLabeler(Runtime& runtime, const CoresetTransfer& transfer, Float64MatrixView centers)
-      : runtime_(runtime), transfer_(transfer), centers_(centers), index_(centers, SearchAccuracy::kApproximate) {
+  PartLabeler(Runtime& runtime, const CoresetTransfer& transfer, const SourceJob* plan_source,
+              Float64MatrixView centers)
+      : runtime_(runtime),
+        transfer_(transfer),
+        centers_(centers),
+        earlier_(plan_source),
+        relabeler_(centers, earlier_.get_center_checksums()) {
     const DeliveredError error = transfer.get_delivered_error();
     expected_scale_ = error.noise_cost > 0 ? std::sqrt(error.anchor_cost / (error.anchor_cost + error.noise_cost)) : 1;
     for (std::size_t region = 0; region < transfer.get_request().regions.size(); ++region)
-      anchor_clusters_.push_back(index_.find_nearest(transfer.get_codec(region).get_anchors()).labels);
+      anchor_clusters_.push_back(relabeler_.get_index().find_nearest(transfer.get_codec(region).get_anchors()).labels);
   }
+
+  [[nodiscard]] const std::vector<std::uint64_t>& get_center_checksums() const { return relabeler_.get_checksums(); }
 
   void describe_regions(proto::StoredCoreset& stored) const {
     const std::vector<double>& factors = transfer_.get_request().stratum_factors;
@@ -71,9 +79,14 @@ class PartLabeler {
     const auto get_points = [&](std::size_t index) {
       return labeled.rows.points.get_mutable_view().slice_rows(first_rows[index], parts[index]->hashes.size());
     };
-    run_parallel(parts.size(),
-                 [&](std::size_t index) { codecs[index]->dequantize_rows(parts[index]->rows, get_points(index)); });
-    labeled.assignment = index_.find_nearest(labeled.rows.points, hints);
+    std::vector<std::uint32_t> earlier_labels(weights.size());
+    run_parallel(parts.size(), [&](std::size_t index) {
+      codecs[index]->dequantize_rows(parts[index]->rows, get_points(index));
+      std::ranges::copy(earlier_.list_clusters(batch.descriptions[index]->key(), parts[index]->attributes.labels,
+                                               codecs[index]->get_anchors().row_count),
+                        earlier_labels.data() + first_rows[index]);
+    });
+    labeled.assignment = relabeler_.label_rows(labeled.rows.points, earlier_labels, hints);
 
     // Calibration scales each row around its cluster, from which a light row's anchor can be far away.
     std::vector<double> rounding_costs(weights.size());
@@ -107,14 +120,16 @@ class PartLabeler {
   Runtime& runtime_;
   const CoresetTransfer& transfer_;
   Float64MatrixView centers_;
-  CenterIndex index_;
+  EarlierClusters earlier_;
+  RowRelabeler relabeler_;
   double expected_scale_ = 1;
   std::vector<Buffer<std::uint32_t>> anchor_clusters_;  // Per region.
 };
 
-LabeledCoreset label_coreset(Runtime& runtime, const CoresetTransfer& transfer, Float64MatrixView partition_centers) {
-  LabeledCoreset coreset{SampleMoments(partition_centers)};
-  const PartLabeler labeler(runtime, transfer, partition_centers);
+LabeledCoreset label_coreset(Runtime& runtime, const CoresetTransfer& transfer, const SourceJob* plan_source,
+                             Float64MatrixView partition_centers) {
+  const PartLabeler labeler(runtime, transfer, plan_source, partition_centers);
+  LabeledCoreset coreset{SampleMoments(partition_centers), labeler.get_center_checksums()};
   labeler.describe_regions(coreset.stored);
   std::vector<PartBatch> batches;
   for (std::span<const PartLocation> parts = transfer.list_parts(); !parts.empty();) {
@@ -158,7 +173,7 @@ void CalibrateStep::start_labeling(Float64MatrixView partition_centers) {
   labeling.task = runtime.start_task([this, &labeling, &runtime] {
     const std::stop_callback callback(operation_.get_stop_token(), [&] { labeling.stop_source.request_stop(); });
     const TaskScope scope({.stop_token = labeling.stop_source.get_token()});
-    labeling.coreset = label_coreset(runtime, transfer_, labeling.partition_centers);
+    labeling.coreset = label_coreset(runtime, transfer_, plan_source_, labeling.partition_centers);
   });
 }
 

@@ -12,6 +12,7 @@ namespace coreset {
 
 struct LabeledCoreset {
   SampleMoments moments;
+  std::vector<std::uint64_t> center_checksums;
   std::uint64_t weight_checksum = 0;
   proto::StoredCoreset stored;  // Without its version, units and calibration.
 };
@@ -20,9 +21,9 @@ struct LabeledCoreset {
 // Not thread-safe.
 class CalibrateStep {
  public:
-  // Both arguments must outlive the object.
-  CalibrateStep(JobOperation& operation, const CoresetTransfer& transfer)
-      : operation_(operation), transfer_(transfer) {}
+  // The arguments must outlive the object. The rows of parts that `plan_source` has start from their clusters there.
+  CalibrateStep(JobOperation& operation, const CoresetTransfer& transfer, const SourceJob* plan_source)
+      : operation_(operation), transfer_(transfer), plan_source_(plan_source) {}
   // Cancels the tasks and waits for them, which includes the parts that they wait for.
   ~CalibrateStep();
 
@@ -41,6 +42,7 @@ class CalibrateStep {
 
   JobOperation& operation_;
   const CoresetTransfer& transfer_;
+  const SourceJob* plan_source_;
   std::deque<Labeling> labelings_;
 };
 

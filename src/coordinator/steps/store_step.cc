@@ -1,7 +1,9 @@
 #include "coordinator/steps/store_step.h"
 
+#include "base/bytes.h"
 #include "base/hash.h"
 #include "base/value_scale.h"
+#include "coordinator/results/earlier_clusters.h"
 #include "coordinator/results/stored_calibration.h"
 #include "coordinator/results/stored_centers.h"
 #include "coordinator/results/stored_parts.h"
@@ -23,6 +25,7 @@ void run_store_step(JobOperation& operation, const proto::JobSetup& job, Labeled
   operation.check_running();
 
   result.add_blob_keys(kResultKey);
+  result.add_blob_keys(kPartitionKey);
   result.set_coreset_row_count(calibration.appended_clusters.size());
   for (proto::CalibratedPart& part : *stored.mutable_parts()) {
     result.add_blob_keys(part.key());
@@ -35,7 +38,8 @@ void run_store_step(JobOperation& operation, const proto::JobSetup& job, Labeled
   result.set_point_count(job.row_count());
   result.set_dimension(job.dimension());
   result.set_estimated_cost(clusters.estimated_cost / value_scale / value_scale);
-  store_centers(context, centers, result, {{kResultKey, serialized}});
+  store_centers(context, centers, result,
+                {{kResultKey, serialized}, {kPartitionKey, view_bytes(coreset.center_checksums)}});
   operation.progress.finish_step("store");
 }
 

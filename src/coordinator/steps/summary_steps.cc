@@ -128,7 +128,8 @@ proto::JobResult summarize_reservoirs(JobOperation& operation, RegionClients& re
   const bool is_complete = planner.get_any_plan().is_complete();
   std::optional<CoresetTransfer> transfer(std::in_place, operation, regions, inputs.decoded_parts,
                                           planner.get_request());
-  std::optional<CalibrateStep> calibration(std::in_place, operation, *transfer);
+  std::optional<CalibrateStep> calibration(std::in_place, operation, *transfer,
+                                           reservoirs.inherited_headers.empty() ? nullptr : inputs.sources.plan_source);
   RefineOutcome refined;
   operation.run_task([&] {
     refined = run_refine_step(operation, regions, *transfer,
@@ -160,7 +161,8 @@ proto::JobResult summarize_reservoirs(JobOperation& operation, RegionClients& re
     transfer.reset();
     inputs.decoded_parts.clear_parts();
     planner.plan_next_attempt(accuracy.estimated_error(), clusters.estimated_cost);
-    calibration.emplace(operation, transfer.emplace(operation, regions, inputs.decoded_parts, planner.get_request()));
+    calibration.emplace(operation, transfer.emplace(operation, regions, inputs.decoded_parts, planner.get_request()),
+                        nullptr);
     accuracy = estimate_accuracy(*transfer, clusters.estimated_cost);
   }
   *result.mutable_accuracy() = accuracy;
