@@ -36,6 +36,9 @@ The host was shared, so times are omitted. `nightly` at a fifth of its size:
 At the full size the first night's `sample` step sends 1,313 MB instead of 1,180, mostly for the totals. On `embeddings` at k = 300, the pilot's anchors gave
 a coreset of 184,521 rows and 14.74 MB between regions, against 184,845 and 14.83 for anchors that started from the means of all rows.
 
+Keeping the threads of `run_concurrently` for 2 s, in one pair of runs with 400 sites and k = 1,000, lowered the relays' CPU time from 6.6 to 5.4 s on an
+ordinary night, and from 28.9 to 28.5 s on a first night. So the threads were not the first night's cost, as had been guessed.
+
 ## What failed
 
 - An anchor of one row was first encoded coarsely, to save bytes. Its row then had a cost, and so it is exact again.
@@ -45,8 +48,9 @@ a coreset of 184,521 rows and 14.74 MB between regions, against 184,845 and 14.8
 
 ## Open
 
-- On a first night the transfer starts only after all slices are stored. The relays spent 70 CPU s on that under load, about half of it in the search
-  and a third in the kernel, where each batch starts a thread per site. The pilot and the headers could give the rate and the cell factors earlier.
+- On a first night the transfer starts only after all slices are stored: at 10.7 s on an idle host, against 8.0 s before. In a profile under load, the relays
+  spent 70 CPU s on the step, about half of it in the search and a third in the kernel. The search has eight rows per anchor in a slice, and its hints come from
+  sketches. The pilot and the headers could give the rate and the cell factors, so that a slice's parts leave as soon as it is stored.
 - With `--standardize`, any changed row changes the scales, and so the plan. Keeping the plan's units needs a factor per column in the stored result.
 - The pilot is float32: 32 rows per cell, which is 13 GB at k = 65,536 and d = 1,024.
 - The projection of an inherited plan can be computed by an author who knows all rows of its first job. See entry 0715 for the attack.

@@ -1,17 +1,82 @@
 #include "base/runtime.h"
 
+#include <unistd.h>
+
 #include <algorithm>
 #include <atomic>
+#include <boost/scope/scope_exit.hpp>
 #include <condition_variable>
 #include <exception>
 #include <mutex>
 #include <random>
+#include <thread>
+#include <utility>
 #include <vector>
 
 #include "base/task_context.h"
 
 namespace coreset {
 namespace {
+
+// Runs each task on its own thread, and keeps a thread for a while after its task. Starting and ending a thread maps
+// and unmaps its stack, which interrupts every core that runs the process, and a relay starts a task per site and page.
+class ThreadCache {
+ public:
+  void run_task(std::move_only_function<void()> task) {
+    std::unique_lock lock(mutex_);
+    // A forked child has none of the threads.
+    if (const pid_t process_id = getpid(); std::exchange(process_id_, process_id) != process_id) idle_workers_.clear();
+    if (idle_workers_.empty()) {
+      lock.unlock();
+      std::thread(&ThreadCache::run_worker, this, std::move(task)).detach();
+      return;
+    }
+    Worker& worker = *idle_workers_.back();
+    idle_workers_.pop_back();
+    worker.task = std::move(task);
+    worker.has_task.notify_one();
+  }
+
+ private:
+  static constexpr Milliseconds kIdleTimeout{2000};
+
+  struct Worker {
+    std::move_only_function<void()> task;
+    std::condition_variable has_task;
+  };
+
+  void run_worker(std::move_only_function<void()> first_task) {
+    Worker worker{std::move(first_task)};
+    while (true) {
+      std::exchange(worker.task, nullptr)();
+      std::unique_lock lock(mutex_);
+      idle_workers_.push_back(&worker);
+      if (worker.has_task.wait_for(lock, kIdleTimeout, [&] { return worker.task != nullptr; })) continue;
+      std::erase(idle_workers_, &worker);
+      return;
+    }
+  }
+
+  std::mutex mutex_;
+  pid_t process_id_ = 0;
+  std::vector<Worker*> idle_workers_;
+};
+
+// Like SystemRuntime::start_task, but the future's destructor does not wait. `task` must not throw.
+std::shared_future<void> start_cached_task(std::function<void()> task) {
+  // Never destroyed, since its threads outlive main().
+  static auto* const threads = new ThreadCache();
+  std::promise<void> promise;
+  std::shared_future<void> future = promise.get_future().share();
+  threads->run_task([context = get_task_context(), task = std::move(task), promise = std::move(promise)] mutable {
+    {
+      const TaskScope scope(context);
+      task();
+    }
+    promise.set_value();
+  });
+  return future;
+}
 
 class SystemRuntime final : public Runtime {
  public:
@@ -64,11 +129,15 @@ void run_concurrently(Runtime& runtime, std::size_t count, std::size_t task_coun
     }
   };
   std::vector<std::shared_future<void>> tasks;
-  for (std::size_t index = 1; index < std::min(count, task_count); ++index) {
-    tasks.push_back(runtime.start_task(run_remaining));
+  {
+    // Starting a task may throw.
+    const boost::scope::scope_exit join_tasks([&] { std::ranges::for_each(tasks, &std::shared_future<void>::wait); });
+    tasks.reserve(std::min(count, task_count));
+    for (std::size_t index = 1; index < std::min(count, task_count); ++index)
+      tasks.push_back(&runtime == &get_system_runtime() ? start_cached_task(run_remaining)
+                                                        : runtime.start_task(run_remaining));
+    run_remaining();
   }
-  run_remaining();
-  for (const auto& task : tasks) task.wait();
   for (const std::exception_ptr& failure : failures) {
     if (failure) std::rethrow_exception(failure);
   }
