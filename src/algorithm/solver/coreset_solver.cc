@@ -61,10 +61,9 @@ std::optional<CoresetSolution> adapt_centers(CoresetSampler& sampler, const Solv
                                              Float64MatrixView centers) {
   if (centers.row_count == 0) return std::nullopt;
   const double fraction = choose_half_fraction(sampler.get_row_count(), options.k);
-  // The second sample only confirms changes, so it keeps its validation rows.
   const WeightedPoints training = read_fitted_rows(sampler, 0, fraction);
   std::optional<WarmSolution> warm =
-      try_warm_start(training, sampler.read_sample(fraction, 2 * fraction), centers, options);
+      try_warm_start(training, read_fitted_rows(sampler, fraction, 2 * fraction), centers, options);
   if (!warm) return std::nullopt;
   return CoresetSolution{std::move(warm->solution), true, warm->mobility};
 }

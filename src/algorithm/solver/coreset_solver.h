@@ -10,7 +10,7 @@
 #include "base/matrix.h"
 #include "proto/refinement.pb.h"
 
-// Solves k-means on a coreset, of which it holds only a part in memory.
+// Solves k-means on a coreset, of which it holds only a part in memory. Fits no validation row.
 namespace coreset {
 
 struct InitialCenters {
@@ -30,7 +30,7 @@ struct CoresetSolution {
   Mobility mobility = Mobility::kAll;  // For refinement.
 };
 
-// Solves from scratch, without the validation rows.
+// Solves from scratch.
 CoresetSolution solve_coreset(CoresetSampler& sampler, const SolverOptions& options);
 
 // Returns the result of try_warm_start() on two samples, or nothing if `centers` is empty.
