@@ -3,7 +3,7 @@
 from typing import TYPE_CHECKING, Any
 
 from coreset.client import Client, Dataset
-from coreset.documents import IngestReport, Job, JobOptions, JobOutput, ReaderOptions, Report
+from coreset.documents import IngestReport, Job, JobOptions, JobOutput, Operation, ReaderOptions, Report
 from coreset.errors import (
     CancelledError,
     ConflictError,
@@ -50,6 +50,7 @@ __all__ = [
     "JobOutput",
     "LocalCluster",
     "NotFoundError",
+    "Operation",
     "PermissionDeniedError",
     "ProgramNotFoundError",
     "ReaderOptions",

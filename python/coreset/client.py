@@ -6,7 +6,7 @@ import time
 import tomllib
 import uuid
 import warnings
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
@@ -19,10 +19,14 @@ from numpy.typing import ArrayLike, NDArray
 
 from coreset.documents import (
     AssignOptions,
+    IngestOptions,
     Job,
     JobOptions,
     JobOutput,
     Node,
+    Operation,
+    OperationOptions,
+    OperationSummary,
     Profile,
     Report,
     SitePartitions,
@@ -74,6 +78,12 @@ def make_job_target(job_id: str) -> str:
     return f"/v1/jobs/{quote(job_id, safe='')}"
 
 
+def make_operation_target(operation_id: str) -> str:
+    if not isinstance(operation_id, str) or not operation_id:
+        raise InvalidArgumentError(f"operation_id={operation_id!r:.100}, expected a non-empty string")
+    return f"/v1/operations/{quote(operation_id, safe='')}"
+
+
 def encode_initial_centers(centers: ArrayLike | None) -> dict[str, Any]:
     """Returns the members of a request."""
     check_is_not_masked("initial_centers", centers)
@@ -120,11 +130,17 @@ class Client:
         k: int,
         *,
         initial_centers: ArrayLike | None = None,
+        series: str | None = None,
+        regions: Sequence[str] = (),
+        excluded_regions: Sequence[str] = (),
         idempotency_key: str | None = None,
         **options: Unpack[JobOptions],
     ) -> Job:
         """Starts clustering the newest version of a dataset. `initial_centers` are in the rows' original units."""
-        return self._create_job("/v1/jobs", idempotency_key, k=k, **encode_initial_centers(initial_centers), **options)
+        members = {"series": series, "regions": regions, "excluded_regions": excluded_regions}
+        return self._create_job(
+            "/v1/jobs", idempotency_key, k=k, **encode_initial_centers(initial_centers), **members, **options
+        )
 
     def assign_labels(
         self, job_id: str, *, idempotency_key: str | None = None, **options: Unpack[AssignOptions]
@@ -212,11 +228,9 @@ class Client:
         self, job_id: str, *, timeout_seconds: float | None = None, show_progress: bool | None = None
     ) -> Job:
         """Returns the job once it is done, or raises its error. A timeout or an interrupt leaves it running."""
-        deadline = math.inf if timeout_seconds is None else time.monotonic() + timeout_seconds
         with ProgressBar(show_progress) as progress:
-            while True:
-                wait_seconds = min(POLL_SECONDS, max(0, deadline - time.monotonic()))
-                job: Job = self._request_json("GET", f"{make_job_target(job_id)}?wait_seconds={wait_seconds:.3f}")
+            job: Job
+            for job in self._poll_resource(make_job_target(job_id), timeout_seconds):
                 if error := job["error"]:
                     error_class = ERROR_CLASSES_BY_CODE.get(error["code"], CoresetError)
                     raise error_class(error["message"], job)
@@ -224,11 +238,86 @@ class Client:
                     if warning := job.get("segment_warning"):
                         warnings.warn(f"job_id={job_id}: {warning}", stacklevel=2)
                     return job
-                if time.monotonic() >= deadline:
-                    raise WaitTimeoutError(
-                        f"job_id={job_id} is still {job['state']} after timeout_seconds={timeout_seconds}", job
-                    )
                 progress.show_job(job)
+        raise WaitTimeoutError(f"job_id={job_id} is still {job['state']} after timeout_seconds={timeout_seconds}", job)
+
+    def ingest_files(
+        self,
+        paths: StrPath | Sequence[StrPath],
+        *,
+        idempotency_key: str | None = None,
+        **options: Unpack[IngestOptions],
+    ) -> Operation:
+        """Starts an ingest at every site, where {site} and {region} expand in the absolute `paths`."""
+        patterns = [os.fspath(path) for path in ([paths] if isinstance(paths, str | os.PathLike) else paths)]
+        options.pop("allow_multiline_fields", None)  # It is the default.
+        if options.get("delimiter") in ("tab", r"\t"):
+            options["delimiter"] = "\t"
+        return self._create_operation("/v1/operations/ingest", idempotency_key, paths=patterns, **options)
+
+    def drop_partitions(
+        self,
+        names: Sequence[str] = (),
+        *,
+        before: str | None = None,
+        dataset: str = "default",
+        key: str | None = None,
+        idempotency_key: str | None = None,
+        **options: Unpack[OperationOptions],
+    ) -> Operation:
+        """Starts to drop `names`, or the named partitions that precede `before`, at every site."""
+        members = {
+            "names": [names] if isinstance(names, str) else names,
+            "before": before,
+            "dataset": dataset,
+            "key": key,
+        }
+        return self._create_operation("/v1/operations/drop-partition", idempotency_key, **members, **options)
+
+    def export_labels(
+        self,
+        job_id: str,
+        output: StrPath,
+        *,
+        first_partition: str | None = None,
+        last_partition: str | None = None,
+        idempotency_key: str | None = None,
+        **options: Unpack[OperationOptions],
+    ) -> Operation:
+        """Makes every site of a done assign job write its labels to `output`, which is absolute and contains {site}."""
+        members = {"output": os.fspath(output), "first_partition": first_partition, "last_partition": last_partition}
+        return self._create_operation(f"{make_job_target(job_id)}/export-labels", idempotency_key, **members, **options)
+
+    def get_operation(self, operation_id: str) -> Operation:
+        return cast(Operation, self._request_json("GET", make_operation_target(operation_id)))
+
+    def list_operations(self, limit: int = 20) -> list[OperationSummary]:
+        """Returns the newest operations first."""
+        return cast(list[OperationSummary], self._request_json("GET", f"/v1/operations?limit={limit:d}")["operations"])
+
+    def cancel_operation(self, operation_id: str) -> Operation:
+        return cast(Operation, self._request_json("POST", f"{make_operation_target(operation_id)}/cancel"))
+
+    def wait_for_operation(
+        self, operation_id: str, *, timeout_seconds: float | None = None, show_progress: bool | None = None
+    ) -> Operation:
+        """Returns the operation once every site is done. If any has failed, the error's notes name each of them."""
+        with ProgressBar(show_progress) as progress:
+            for operation in self._poll_resource(make_operation_target(operation_id), timeout_seconds):
+                if operation["state"] == "done":
+                    return cast(Operation, operation)
+                if error := operation["error"]:
+                    error_class = ERROR_CLASSES_BY_CODE.get(error["code"], CoresetError)
+                    exception = error_class(error["message"], operation=operation)
+                    for site in operation["sites"]:
+                        if site["error"]:
+                            exception.add_note(f"{site['site']}: {site['error']['message']}")
+                    raise exception
+                done_count, site_count = operation["done_site_count"], operation["site_count"]
+                progress.show_progress(done_count / site_count, f"{done_count} of {site_count} sites done")
+        raise WaitTimeoutError(
+            f"operation_id={operation_id} is still running after timeout_seconds={timeout_seconds}", operation=operation
+        )
 
     def fetch_report(self, job_id: str) -> Report:
         return cast(Report, self._request_json("GET", f"{make_job_target(job_id)}/report.json"))
@@ -291,8 +380,23 @@ class Client:
         self.delete_job(job_id)
 
     def _create_job(self, target: str, idempotency_key: str | None, **members: Any) -> Job:
+        return cast(Job, self._create_resource(target, idempotency_key, members))
+
+    def _create_operation(self, target: str, idempotency_key: str | None, **members: Any) -> Operation:
+        return cast(Operation, self._create_resource(target, idempotency_key, members))
+
+    def _create_resource(self, target: str, idempotency_key: str | None, members: dict[str, Any]) -> Any:
         members["idempotency_key"] = uuid.uuid4().hex if idempotency_key is None else idempotency_key
-        return cast(Job, self._request_json("POST", target, members))
+        return self._request_json("POST", target, members)
+
+    def _poll_resource(self, target: str, timeout_seconds: float | None) -> Iterator[Any]:
+        """Yields a job or an operation at least once, and until the timeout."""
+        deadline = math.inf if timeout_seconds is None else time.monotonic() + timeout_seconds
+        while True:
+            wait_seconds = min(POLL_SECONDS, max(0, deadline - time.monotonic()))
+            yield self._request_json("GET", f"{target}?wait_seconds={wait_seconds:.3f}")
+            if time.monotonic() >= deadline:
+                return
 
     def _request_json(self, method: str, target: str, body: dict[str, Any] | None = None) -> Any:
         return self._transport.send_request(method, target, read_json, body)

@@ -55,6 +55,23 @@ class ReaderOptions(TypedDict, total=False):
     allow_precision_loss: bool
 
 
+class OperationOptions(TypedDict, total=False):
+    sites: Sequence[str]
+    excluded_sites: Sequence[str]
+    regions: Sequence[str]
+    excluded_regions: Sequence[str]
+    site_timeout_seconds: int
+
+
+class IngestOptions(OperationOptions, ReaderOptions, total=False):
+    dataset: str
+    partition: str | None
+    register: bool
+    replace: bool
+    allow_empty: bool
+    key: str | None
+
+
 class JobParameters(TypedDict):
     dataset: str
     k: int
@@ -204,6 +221,7 @@ class JobSummary(TypedDict):
     job_id: str
     kind: Literal["cluster", "assign", "recluster"]
     source_job_id: str | None
+    series: str | None
     start_job_id: str | None
     comparison_job_id: str | None
     initial_centers_digest: str | None
@@ -249,6 +267,38 @@ class Report(JobSummary, JobResult):
     feature_scale: list[float] | None
     drift: Drift | None
     ingest_seconds: float | None
+
+
+class RowCounts(TypedDict):
+    added_row_count: int
+    removed_row_count: int
+    skipped_row_count: int
+    label_count: int
+
+
+class OperationSite(RowCounts):
+    site: str
+    state: Literal["running", "blocked", "done", "failed"]
+    error: JobError | None
+
+
+class OperationSummary(RowCounts):
+    operation_id: str
+    kind: Literal["ingest", "drop-partition", "export-labels"]
+    state: Literal["running", "done", "failed", "cancelled"]
+    parameters: dict[str, Any]
+    idempotency_key: str
+    submit_unix_ms: int
+    finish_unix_ms: int | None
+    feature_columns: list[str]
+    site_count: int
+    done_site_count: int
+    failed_site_count: int
+    error: JobError | None
+
+
+class Operation(OperationSummary):
+    sites: list[OperationSite]
 
 
 class Moves(TypedDict):

@@ -1,6 +1,6 @@
 """One exception class per error code of the API. `exit_code` is the `coreset` program's status for the same error."""
 
-from coreset.documents import Job
+from coreset.documents import Job, Operation
 
 
 class CoresetError(Exception):
@@ -9,10 +9,12 @@ class CoresetError(Exception):
     code = "internal"
     exit_code = 1
 
-    def __init__(self, message: str, job: Job | None = None) -> None:
+    def __init__(self, message: str, job: Job | None = None, *, operation: Operation | None = None) -> None:
         super().__init__(message)
         self.job = job
         """The job that was waited for, if any."""
+        self.operation = operation
+        """The operation that was waited for, if any, with each site's error."""
 
 
 class InvalidArgumentError(CoresetError, ValueError):

@@ -3,6 +3,7 @@
 import json
 import subprocess
 import tempfile
+from collections.abc import Sequence
 from contextlib import ExitStack
 from pathlib import Path
 from types import TracebackType
@@ -36,6 +37,8 @@ class LocalCluster:
         link_mbit: float | None = None,
         link_rtt_ms: float | None = None,
         thread_count: int | None = None,
+        input_roots: Sequence[StrPath] = (),
+        output_roots: Sequence[StrPath] = (),
     ) -> None:
         self._directory = directory
         self._options = {
@@ -45,6 +48,8 @@ class LocalCluster:
             "link_mbit": link_mbit,
             "link_rtt_ms": link_rtt_ms,
             "threads": thread_count,
+            "input_root": input_roots,
+            "output_root": output_roots,
         }
         self._resources: ExitStack | None = None
 

@@ -109,8 +109,8 @@ class CoordinatorTest : public testing::Test {
   HttpResponse call_route(const std::string& method, const std::string& path, const Json& body = {},
                           const std::string& query = "") {
     const std::string target =
-        fmt::format(fmt::runtime(path), fmt::arg("job_id", job_id), fmt::arg("dataset", "default"),
-                    fmt::arg("site", "west%2F0"), fmt::arg("holder", "west%2F0"));
+        fmt::format(fmt::runtime(path), fmt::arg("job_id", job_id), fmt::arg("operation_id", operation_id),
+                    fmt::arg("dataset", "default"), fmt::arg("site", "west%2F0"), fmt::arg("holder", "west%2F0"));
     HttpResponse response = send_request(method, target + query,
                                          body.is_string() ? body.get<std::string>()
                                          : body.is_null() ? ""
@@ -177,6 +177,7 @@ class CoordinatorTest : public testing::Test {
   std::unique_ptr<Coordinator> coordinator;
   std::string token;
   std::string job_id;
+  std::string operation_id;
   Json document;
   std::set<std::string> called_routes;
 };
@@ -213,6 +214,15 @@ TEST_F(CoordinatorTest, EveryRouteIsDocumentedAndMatchesItsSchema) {
   call_route("GET", "/v1/jobs/{job_id}/profile.json");
   call_route("GET", "/v1/jobs/{job_id}/sites/{site}/holders/{holder}/labeling");
   cluster.set_reachable("west/1", false);
+  for (const auto& [path, body] : std::map<std::string, Json>{
+           {"/v1/jobs/{job_id}/export-labels", {{"output", "/labels/{site}"}, {"regions", {"west"}}}},
+           {"/v1/operations/drop-partition", {{"before", "0"}}},
+           {"/v1/operations/ingest", {{"paths", {"/data"}}, {"sites", {"west/1"}}}}}) {
+    operation_id = Json::parse(call_route("POST", path, body).body).at("operation_id");
+  }
+  call_route("GET", "/v1/operations/{operation_id}");
+  call_route("POST", "/v1/operations/{operation_id}/cancel");
+  call_route("GET", "/v1/operations");
   job_id = Json::parse(call_route("POST", "/v1/jobs/{job_id}/rerun", {{"idempotency_key", "key"}}).body).at("job_id");
   call_route("POST", "/v1/jobs/{job_id}/cancel");
   call_route("DELETE", "/v1/jobs/{job_id}");
@@ -268,9 +278,10 @@ TEST_F(CoordinatorTest, SiteCertificateReachesOnlyThatSitesRecords) {
   const auto send_as_site = [&](const std::string& client, const std::string& route, const char* site,
                                 const char* holder) {
     const std::size_t separator_index = route.find(' ');
-    const std::string target = fmt::format(fmt::runtime(route.substr(separator_index + 1)), fmt::arg("job_id", job_id),
-                                           fmt::arg("dataset", "default"), fmt::arg("site", encode_url_component(site)),
-                                           fmt::arg("holder", encode_url_component(holder)));
+    const std::string target =
+        fmt::format(fmt::runtime(route.substr(separator_index + 1)), fmt::arg("job_id", job_id),
+                    fmt::arg("operation_id", "1"), fmt::arg("dataset", "default"),
+                    fmt::arg("site", encode_url_component(site)), fmt::arg("holder", encode_url_component(holder)));
     return coordinator->handle_request(
         {.method = route.substr(0, separator_index), .target = target, .client_site = client});
   };

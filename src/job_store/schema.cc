@@ -6,6 +6,7 @@
 #include "job_store/blob_tables.h"
 #include "job_store/job_table.h"
 #include "job_store/log_tables.h"
+#include "job_store/operation_table.h"
 
 namespace coreset {
 namespace {
@@ -37,6 +38,7 @@ void keep_tables(const SqlDialect& /*dialect*/, Transaction& /*transaction*/) {}
 
 void migrate_to_version_7(const SqlDialect& /*dialect*/, Transaction& transaction) {
   LogTables::create_tables(transaction);
+  OperationTable::create_table(transaction);
   BlobTables::migrate_to_version_7(transaction);
 }
 

@@ -7,6 +7,7 @@
 
 #include "base/message.h"
 #include "catalog/log/log_replica.h"
+#include "relay/region_operation.h"
 #include "relay/relay_job.h"
 #include "rpc/session_table.h"
 
@@ -97,6 +98,11 @@ std::string RelayService::handle_request(std::string_view request) {
   }
   state_->check_epoch(parsed.epoch());
   if (parsed.has_release()) return state_->release_job(parsed).SerializeAsString();
+  if (parsed.has_region_operation()) {
+    return poll_sites(parse_message<proto::RegionOperation>(parsed.region_operation()), parsed.epoch(),
+                      state_->transport, state_->runtime)
+        .SerializeAsString();
+  }
   const auto open_session = [&] {
     return state_->sessions.open_session(parsed.job_id(), parsed.epoch(), [&] {
       return std::make_shared<RelayJob>(parsed.job_id(), state_->transport, state_->runtime, state_->shared_states);

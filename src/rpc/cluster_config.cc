@@ -80,6 +80,16 @@ class TableReader {
     return values;
   }
 
+  [[nodiscard]] std::vector<fs::path> read_paths(std::string_view key, std::vector<fs::path> default_paths = {}) const {
+    if (!contains(key)) return default_paths;
+    std::vector<fs::path> paths;
+    for (const std::string& text : read_strings(key)) {
+      if (text.empty() || text.contains('\0')) fail(key, "must have only non-empty strings without NUL characters");
+      paths.push_back((path_.parent_path() / text).lexically_normal());
+    }
+    return paths;
+  }
+
   [[nodiscard]] std::vector<std::string> read_hosts(std::string_view key) const {
     std::vector<std::string> hosts = read_strings(key);
     for (const std::string& host : hosts) {
@@ -139,12 +149,15 @@ class TableReader {
 // Reads nodes and refuses a name, address or directory that an earlier node has.
 class NodeReader {
  public:
+  explicit NodeReader(const TableReader& root)
+      : input_roots_(root.read_paths("input_roots")), output_roots_(root.read_paths("output_roots")) {}
+
   std::vector<NodeConfig> read_nodes(const TableReader& parent, NodeRole role, const std::string& region) {
     const std::string key = fmt::format("{}s", get_role_name(role));
     std::vector<NodeConfig> nodes;
     for (const TableReader& table :
-         role == NodeRole::kSite
-             ? parent.read_tables(key, {"name", "address", "listen_address", "thread_count", "directory", "replica_of"})
+         role == NodeRole::kSite ? parent.read_tables(key, {"name", "address", "listen_address", "thread_count",
+                                                            "directory", "replica_of", "input_roots", "output_roots"})
          : role == NodeRole::kCoordinator
              ? parent.read_tables(key, {"name", "address", "listen_address", "thread_count", "region", "host_aliases"})
              : parent.read_tables(key, {"name", "address", "listen_address", "thread_count", "directory"})) {
@@ -161,6 +174,10 @@ class NodeReader {
     node.listen_address = table.contains("listen_address") ? table.read_address("listen_address") : node.address;
     node.thread_count = table.read_count("thread_count", 0, 0, 4096);
     node.replicated_sites = table.read_strings("replica_of");
+    if (role == NodeRole::kSite) {
+      node.input_roots = table.read_paths("input_roots", input_roots_);
+      node.output_roots = table.read_paths("output_roots", output_roots_);
+    }
     node.host_aliases = table.read_hosts("host_aliases");
     if (table.contains("region")) node.region = table.read_string("region");
     const auto check_unique = [&](std::string_view key, const std::string& value) {
@@ -176,6 +193,9 @@ class NodeReader {
     return node;
   }
 
+  // The defaults of every site.
+  std::vector<fs::path> input_roots_;
+  std::vector<fs::path> output_roots_;
   std::map<std::pair<std::string_view, std::string>, std::string> owners_;
 };
 
@@ -242,6 +262,11 @@ toml::array format_nodes(const std::vector<NodeConfig>& nodes, const fs::path& b
       elements.insert(elements.end(), values.begin(), values.end());
       if (!values.empty()) table.insert(key, std::move(elements));
     }
+    for (const auto& [key, roots] : {std::pair("input_roots", node.input_roots), {"output_roots", node.output_roots}}) {
+      toml::array elements;
+      for (const fs::path& root : roots) elements.push_back(format_path(root, base_directory));
+      if (!roots.empty()) table.insert(key, std::move(elements));
+    }
     array.push_back(std::move(table));
   }
   return array;
@@ -288,9 +313,10 @@ ClusterConfig load_cluster_config(const fs::path& path) {
   check_argument(!path.empty(), "cannot read the cluster configuration: its path is empty");
   const fs::path absolute_path = fs::weakly_canonical(fs::absolute(path).parent_path()) / path.filename();
   const toml::table document = parse_toml_file(absolute_path);
-  const TableReader root(document, absolute_path,
-                         {"credentials_directory", "job_store", "limits", "coordinators", "regions"});
-  NodeReader node_reader;
+  const TableReader root(
+      document, absolute_path,
+      {"credentials_directory", "job_store", "limits", "input_roots", "output_roots", "coordinators", "regions"});
+  NodeReader node_reader(root);
   ClusterConfig config{
       .credentials_directory = root.contains("credentials_directory") ? root.read_path("credentials_directory")
                                                                       : absolute_path.parent_path() / "credentials",

@@ -36,6 +36,9 @@ struct NodeConfig {
   std::vector<std::string> host_aliases;
   // The other sites whose records a site may write with its certificate.
   std::vector<std::string> replicated_sites;
+  // The directories below which a site reads and writes for an operation. They may contain {site} and {region}.
+  std::vector<std::filesystem::path> input_roots;
+  std::vector<std::filesystem::path> output_roots;
 
   bool operator==(const NodeConfig&) const = default;
 };

@@ -7,6 +7,7 @@
 #include "base/message.h"
 #include "base/task_context.h"
 #include "rpc/session_table.h"
+#include "site/operation_runner.h"
 #include "site/site_session.h"
 
 namespace coreset {
@@ -109,6 +110,13 @@ struct SiteService::State {
   proto::SiteReply dispatch_request(const proto::SiteRequest& request) {
     store.check_epoch(request.epoch());
     if (request.has_pin()) return check_pin(request);
+    if (request.has_site_operation()) {
+      check_argument(operations != nullptr, "this site runs no operations");
+      proto::SiteReply reply;
+      reply.set_payload(operations->poll_operation(parse_message<proto::SiteOperation>(request.site_operation()))
+                            .SerializeAsString());
+      return reply;
+    }
     if (request.has_release()) {
       if (request.release().collected_sites().empty()) {
         release_job(request);
@@ -127,12 +135,14 @@ struct SiteService::State {
 
   SegmentStore& store;
   CatalogClientFactory open_catalog;
+  OperationRunner* operations;
   SessionTable<JobSessions> sessions;
   EntryCache entry_cache{std::size_t{16} << 20};
 };
 
-SiteService::SiteService(SegmentStore& store, Runtime& runtime, CatalogClientFactory open_catalog)
-    : state_(new State{store, std::move(open_catalog), SessionTable<JobSessions>(runtime)}) {}
+SiteService::SiteService(SegmentStore& store, Runtime& runtime, CatalogClientFactory open_catalog,
+                         OperationRunner* operations)
+    : state_(new State{store, std::move(open_catalog), operations, SessionTable<JobSessions>(runtime)}) {}
 
 SiteService::~SiteService() = default;
 

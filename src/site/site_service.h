@@ -10,14 +10,16 @@
 
 namespace coreset {
 
+class OperationRunner;
 class SegmentStore;
 
 // Answers a relay's requests from the rows of one site and of the replicas that its node holds. All of its memory is a
 // cache that a request can rebuild. Thread-safe.
 class SiteService {
  public:
-  // `store` and `runtime` must outlive the service.
-  SiteService(SegmentStore& store, Runtime& runtime, CatalogClientFactory open_catalog);
+  // `store`, `runtime` and `operations` must outlive the service. Without `operations`, it serves only jobs.
+  SiteService(SegmentStore& store, Runtime& runtime, CatalogClientFactory open_catalog,
+              OperationRunner* operations = nullptr);
   ~SiteService();
 
   // A RequestHandler.

@@ -168,8 +168,12 @@ struct LocalCluster::State {
         nodes[region.relays.back().name].is_cross_region = !region.is_local;
       }
       for (const std::string& site : sites) {
-        region.sites.push_back(add_node(
-            {.name = escape_name(site), .role = NodeRole::kSite, .thread_count = site_thread_count}, site_link));
+        region.sites.push_back(add_node({.name = escape_name(site),
+                                         .role = NodeRole::kSite,
+                                         .thread_count = site_thread_count,
+                                         .input_roots = options.input_roots,
+                                         .output_roots = options.output_roots},
+                                        site_link));
       }
       topology.regions.push_back(std::move(region));
     }

@@ -38,6 +38,9 @@ struct LocalClusterOptions {
   // Compute threads of every node. Zero gives relays and coordinators all cores, and sites a share of them.
   std::size_t thread_count = 0;
   ClusterLimits limits;
+  // Of every site. Absolute.
+  std::vector<std::filesystem::path> input_roots;
+  std::vector<std::filesystem::path> output_roots;
   // Empty selects the coresetd beside the running program.
   std::filesystem::path daemon_path;
 };

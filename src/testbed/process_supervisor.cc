@@ -4,13 +4,14 @@
 #include <fmt/format.h>
 #include <poll.h>
 #include <sys/eventfd.h>
-#include <sys/prctl.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
 
 #include <algorithm>
 #include <csignal>
 #include <cstring>
+
+#include "base/child_process.h"
 
 namespace coreset {
 namespace {
@@ -22,31 +23,6 @@ constexpr milliseconds kStopGracePeriod{5000};
 constexpr milliseconds kStableRunTime{1000};
 constexpr milliseconds kMinRestartDelay{20};
 constexpr milliseconds kMaxRestartDelay{1000};
-
-// Returns the child's ID, or -1. Uses vfork, since posix_spawn cannot request a signal on the parent's death and fork
-// would copy the page tables once per child.
-pid_t spawn_process(char* const* arguments, int input_descriptor, int log_descriptor) {
-  const pid_t parent_id = ::getpid();
-  // The child makes only system calls before exec.
-  const pid_t process_id = ::vfork();  // NOLINT(bugprone-unsafe-functions)
-  if (process_id != 0) return process_id;
-  ::prctl(PR_SET_PDEATHSIG, SIGKILL);
-  // A separate process group keeps a terminal's Ctrl-C from the children, so they stop when the supervisor says.
-  if (::getppid() == parent_id && ::setpgid(0, 0) == 0 && ::dup2(input_descriptor, STDIN_FILENO) >= 0 &&
-      ::dup2(log_descriptor, STDOUT_FILENO) >= 0 && ::dup2(log_descriptor, STDERR_FILENO) >= 0) {
-    ::closefrom(STDERR_FILENO + 1);
-    ::execv(arguments[0], arguments);
-  }
-  ::_exit(127);
-}
-
-std::string wait_for_exit(pid_t process_id) {
-  int status = 0;
-  while (::waitpid(process_id, &status, 0) < 0 && errno == EINTR) {
-  }
-  return WIFSIGNALED(status) ? fmt::format("signal {} ({})", WTERMSIG(status), ::strsignal(WTERMSIG(status)))
-                             : fmt::format("exit status {}", WEXITSTATUS(status));
-}
 
 }  // namespace
 
@@ -77,13 +53,9 @@ void ProcessSupervisor::supervise(const std::stop_token& stop_token) {
 
 void ProcessSupervisor::start_process(Process& process) {
   process.start_time = Clock::now();
-  std::vector<char*> arguments;
-  arguments.reserve(process.command.arguments.size() + 1);
-  for (std::string& argument : process.command.arguments) arguments.push_back(argument.data());
-  arguments.push_back(nullptr);
   const FileDescriptor input(::open("/dev/null", O_RDONLY | O_CLOEXEC));
   const FileDescriptor log(::open(process.command.log_path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644));
-  const pid_t process_id = log.is_open() ? spawn_process(arguments.data(), input.get(), log.get()) : -1;
+  const pid_t process_id = log.is_open() ? spawn_process(process.command.arguments, input, log, log) : -1;
   if (process_id > 0)
     process.exit_descriptor = FileDescriptor(static_cast<int>(::syscall(SYS_pidfd_open, process_id, 0)));
   if (!process.exit_descriptor.is_open()) {

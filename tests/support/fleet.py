@@ -34,6 +34,7 @@ class Fleet(ExitStack):
         super().__init__()
         self.directory = directory / "cluster"
         self.config_path = self.directory / "cluster.toml"
+        self.input_root, self.output_root = directory / "data", directory / "labels"
         # The configured sites after stop_nodes, by default.
         self.sites = self.SITES
         self.start_nodes(self.sites)
@@ -45,7 +46,8 @@ class Fleet(ExitStack):
             (layout / site).mkdir(parents=True, exist_ok=True)
         if sites != self.SITES:
             self.config_path.unlink()
-        cluster = coreset.LocalCluster(self.directory, layout_directory=layout, thread_count=2)
+        roots = {"input_roots": [self.input_root], "output_roots": [self.output_root]}
+        cluster = coreset.LocalCluster(self.directory, layout_directory=layout, thread_count=2, **roots)
         self.client = self.enter_context(cluster).client
 
     @contextmanager
@@ -94,6 +96,20 @@ class Fleet(ExitStack):
     def ingest_everywhere(self, row_count, **options):
         for index, site in enumerate(self.SITES):
             self.ingest_rows(site, make_rows(row_count, index), **options)
+
+    def write_day(self, day, rows, sites=SITES):
+        """Gives each site 100 rows whose IDs are their indexes in `rows`. Returns the pattern of the directories."""
+        for site in sites:
+            indexes = range(400 * self.SITES.index(site) + 100 * (day - 1), len(rows))[:100]
+            path = self.input_root / site / f"dt=2030-01-0{day}" / "part-0.parquet"
+            write_table(path, shopper=indexes, embedding=rows[indexes].tolist())
+        return f"{self.input_root}/{{site}}/dt=2030-01-0{day}"
+
+    def list_partition_names(self):
+        return [[partition["name"] for partition in site["partitions"]] for site in self.client.list_partitions()]
+
+    def finish_operation(self, operation):
+        return self.client.wait_for_operation(operation["operation_id"], timeout_seconds=120)
 
     def read_labels(self, job_id, site):
         path = self.directory.parent / "labels.parquet"

@@ -66,6 +66,9 @@ void CatalogState::apply_job_change(const proto::JobChange& change) {
     job.is_deleted |= change.kind() == proto::JobChange::KIND_DELETE;
     return;
   }
+  if (job.dataset.empty() && !change.series().empty()) {
+    datasets_[change.dataset()].series[change.series()].push_back(job.job_id);
+  }
   job.dataset = change.dataset();
   job.pin_unix_ms = change.commit_unix_ms();
   job.selections.reserve(std::max<std::size_t>(job.selections.size(), change.pins().size()));

@@ -48,6 +48,8 @@ struct DatasetCatalog {
   };
   // Each file with IDs in a current partition, by its get_stored_rounding_checksum.
   std::unordered_multimap<std::uint64_t, IdFile> id_files;
+  // The IDs of each series' jobs, in the order of their first pins.
+  std::map<std::string, std::vector<std::string>, std::less<>> series;
 };
 
 // The catalog after a sequence of entries. Performs no I/O and reads no clock. Not thread-safe.

@@ -114,8 +114,11 @@ Json ApiClient::send_request(const std::string& method, const std::string& targe
 }
 
 Json ApiClient::get_job(const std::string& job_id, Milliseconds wait_time) {
-  const std::string target =
-      fmt::format("{}?wait_seconds={}", make_job_target(job_id), std::chrono::duration<double>(wait_time).count());
+  return poll_resource(make_job_target(job_id), wait_time);
+}
+
+Json ApiClient::poll_resource(const std::string& path, Milliseconds wait_time) {
+  const std::string target = fmt::format("{}?wait_seconds={}", path, std::chrono::duration<double>(wait_time).count());
   return Json::parse(state_->exchange({.target = target}, wait_time));
 }
 

@@ -40,7 +40,8 @@ class ApiClient {
   // Sends a JSON request. `target` is a path with an optional query.
   nlohmann::json send_request(const std::string& method, const std::string& target, const nlohmann::json& body = {});
 
-  // Returns the job as soon as its state is final, and otherwise after `wait_time`.
+  // Both return a job or an operation as soon as it has ended, and otherwise after `wait_time`.
+  nlohmann::json poll_resource(const std::string& path, Milliseconds wait_time);
   nlohmann::json get_job(const std::string& job_id, Milliseconds wait_time = {});
 
   // Passes the body of a GET response to `write_bytes` in pieces. Calls `begin_attempt` before each attempt.

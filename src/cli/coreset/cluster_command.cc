@@ -6,6 +6,7 @@
 #include <cstdio>
 #include <memory>
 #include <optional>
+#include <ranges>
 #include <set>
 
 #include "base/error.h"
@@ -35,6 +36,8 @@ struct ClusterOptions {
   std::optional<std::size_t> coordinator_count;
   std::optional<std::string> postgresql_url;
   std::optional<double> progress_timeout_seconds;
+  std::vector<fs::path> input_roots;
+  std::vector<fs::path> output_roots;
   LinkShape link;
   std::size_t thread_count = 0;
   bool prints_json = false;
@@ -89,7 +92,11 @@ LocalClusterOptions load_existing_options(const fs::path& directory) {
                               .limits = config.limits};
   for (const RegionConfig& region : config.regions) {
     options.regions.push_back({.name = region.name});
-    for (const NodeConfig& site : region.sites) options.regions.back().sites.push_back(site.name);
+    for (const NodeConfig& site : region.sites) {
+      options.regions.back().sites.push_back(site.name);
+      options.input_roots = site.input_roots;
+      options.output_roots = site.output_roots;
+    }
   }
   return options;
 }
@@ -121,6 +128,9 @@ LocalClusterOptions resolve_options(const ClusterOptions& given) {
         make_numbered_regions(site_count, given.region_count.value_or(std::min(site_count, kDefaultRegionCount)));
   }
   check_sites_kept(existing_regions, options);
+  const auto make_absolute = std::views::transform([](const fs::path& path) { return fs::absolute(path); });
+  if (!given.input_roots.empty()) options.input_roots.assign_range(given.input_roots | make_absolute);
+  if (!given.output_roots.empty()) options.output_roots.assign_range(given.output_roots | make_absolute);
   options.link = given.link;
   options.thread_count = given.thread_count;
   options.relays_per_region = given.relays_per_region.value_or(options.relays_per_region);
@@ -253,6 +263,9 @@ void add_up_options(CLI::App& command, ClusterOptions& options) {
       .add_option("--progress-timeout-seconds", options.progress_timeout_seconds,
                   "Time without progress that fails a call (default: 10)")
       ->check(CLI::Range(0.1, 3600.0));
+  command.add_option("--input-root", options.input_roots, "`ingest --all-sites` may read below it; may be repeated");
+  command.add_option("--output-root", options.output_roots,
+                     "`export-labels --all-sites` may write below it; may be repeated");
   add_link_options(command, options.link);
   command.add_flag("--json", options.prints_json, "Print the status as one line of JSON when the cluster is ready");
 }

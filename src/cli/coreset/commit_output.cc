@@ -12,14 +12,6 @@
 namespace coreset {
 namespace {
 
-using PartitionSummaries = google::protobuf::RepeatedPtrField<proto::PartitionSummary>;
-
-std::uint64_t sum_rows(const PartitionSummaries& partitions) {
-  std::uint64_t row_count = 0;
-  for (const proto::PartitionSummary& partition : partitions) row_count += partition.row_count();
-  return row_count;
-}
-
 std::vector<std::string> list_names(const PartitionSummaries& partitions) {
   return {std::from_range, partitions | std::views::transform(&proto::PartitionSummary::name)};
 }
@@ -46,6 +38,12 @@ void add_if_version_option(CLI::App& command, std::optional<std::uint64_t>& if_v
           "--if-version", [&if_version](std::uint64_t version) { if_version = version; },
           "Refuse the command if a later version of the site has changed one of its partitions")
       ->transform(make_decimal_validator());
+}
+
+std::uint64_t sum_rows(const PartitionSummaries& partitions) {
+  std::uint64_t row_count = 0;
+  for (const proto::PartitionSummary& partition : partitions) row_count += partition.row_count();
+  return row_count;
 }
 
 bool has_changes(const proto::CommandOutcome& outcome) {

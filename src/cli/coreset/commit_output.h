@@ -13,6 +13,9 @@ namespace coreset {
 
 void add_if_version_option(CLI::App& command, std::optional<std::uint64_t>& if_version);
 
+using PartitionSummaries = google::protobuf::RepeatedPtrField<proto::PartitionSummary>;
+
+[[nodiscard]] std::uint64_t sum_rows(const PartitionSummaries& partitions);
 [[nodiscard]] bool has_changes(const proto::CommandOutcome& outcome);
 
 [[nodiscard]] Json encode_commit(const CommitReport& report, const std::string& dataset);

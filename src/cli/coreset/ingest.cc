@@ -2,8 +2,10 @@
 
 #include "base/error.h"
 #include "cli/coreset/site_catalog.h"
+#include "coordinator/lifecycle/job_admission.h"
 #include "formats/arrow/input_checks.h"
 #include "formats/arrow/open_row_reader.h"
+#include "formats/input_listing.h"
 #include "testbed/synthetic_source.h"
 
 namespace coreset {
@@ -81,8 +83,19 @@ IngestReport ingest_site(const ClusterConfig& config, ApiClient& client, const s
   return run_request(config, client, site, {.inputs = make_inputs(files, options.reader)}, options);
 }
 
-IngestReport ingest_partitions(const ClusterConfig& config, ApiClient& client, const std::string& site,
-                               const std::vector<PartitionFiles>& partitions, const SiteIngestOptions& options) {
+IngestReport ingest_paths(const ClusterConfig& config, ApiClient& client, const std::string& site,
+                          const std::vector<std::filesystem::path>& paths, const std::optional<std::string>& partition,
+                          SiteIngestOptions options) {
+  check_parquet_summaries(paths);
+  std::vector<PartitionFiles> partitions;
+  if (partition) {
+    partitions.push_back({*partition, list_input_files(paths)});
+  } else {
+    partitions = list_partition_directories(paths);
+  }
+  if (partitions.empty()) return ingest_site(config, client, site, list_input_files(paths), options);
+  for (const PartitionFiles& files : partitions) validate_name("partition", files.name);
+  options.skips_unchanged_files = !partition;
   IngestRequest request;
   for (const auto& [name, files, directory] : partitions)
     request.partitions.push_back({name, make_inputs(files, options.reader), directory});

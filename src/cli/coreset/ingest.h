@@ -36,8 +36,10 @@ SegmentStore open_holder_store(const ClusterConfig& config, const std::string& s
 // does.
 IngestReport ingest_site(const ClusterConfig& config, ApiClient& client, const std::string& site,
                          const std::vector<std::filesystem::path>& files, const SiteIngestOptions& options);
-// The same for named partitions, which are committed together.
-IngestReport ingest_partitions(const ClusterConfig& config, ApiClient& client, const std::string& site,
-                               const std::vector<PartitionFiles>& partitions, const SiteIngestOptions& options);
+// The same for files and directories. They become `partition`, or else one partition per KEY=VALUE directory, or else
+// an unnamed one.
+IngestReport ingest_paths(const ClusterConfig& config, ApiClient& client, const std::string& site,
+                          const std::vector<std::filesystem::path>& paths, const std::optional<std::string>& partition,
+                          SiteIngestOptions options);
 
 }  // namespace coreset

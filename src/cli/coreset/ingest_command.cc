@@ -6,13 +6,12 @@
 #include "cli/coreset/client_options.h"
 #include "cli/coreset/commands.h"
 #include "cli/coreset/commit_output.h"
+#include "cli/coreset/fleet_options.h"
 #include "cli/coreset/ingest.h"
 #include "cli/coreset/interrupt.h"
 #include "cli/coreset/progress.h"
 #include "cli/coreset/reader_options.h"
 #include "cli/coreset/site_catalog.h"
-#include "formats/arrow/input_checks.h"
-#include "formats/input_listing.h"
 
 namespace coreset {
 namespace {
@@ -21,6 +20,7 @@ constexpr Milliseconds kProgressInterval{100};
 
 struct IngestCommandOptions {
   ClientOptions client;
+  FleetOptions fleet;
   SiteIngestOptions ingest;
   std::string site;
   std::optional<std::string> partition;
@@ -32,20 +32,12 @@ struct DropCommandOptions {
   std::string site;
   std::string replica_of;
   DropRequest drop;
+  FleetOptions fleet;
+  std::string before;
 };
 
 IngestReport ingest_with_progress(const IngestCommandOptions& options) {
   SiteIngestOptions ingest = options.ingest;
-  std::vector<PartitionFiles> partitions;
-  if (options.partition) {
-    partitions.push_back({*options.partition, list_input_files(options.paths)});
-  } else {
-    partitions = list_partition_directories(options.paths);
-  }
-  for (const PartitionFiles& partition : partitions) validate_name("partition", partition.name);
-  const auto unnamed_files =
-      partitions.empty() ? list_input_files(options.paths) : std::vector<std::filesystem::path>();
-  ingest.skips_unchanged_files = !options.partition && !partitions.empty();
   ingest.stop_token = watch_interrupts();
   ProgressLine progress;
   std::atomic<Milliseconds> next_draw_time{};
@@ -66,8 +58,7 @@ IngestReport ingest_with_progress(const IngestCommandOptions& options) {
                             .stop_token = ingest.stop_token,
                             .keeps_connections = false,
                             .site = options.site});
-  return partitions.empty() ? ingest_site(config, client, options.site, unnamed_files, ingest)
-                            : ingest_partitions(config, client, options.site, partitions, ingest);
+  return ingest_paths(config, client, options.site, options.paths, options.partition, ingest);
 }
 
 bool is_repetition(const IngestReport& report) {
@@ -95,9 +86,34 @@ void print_summary(const IngestReport& report, const IngestOptions& options) {
   print_commit(report, options.dataset, options.should_purge);
 }
 
+Json encode_ingest(const IngestCommandOptions& options) {
+  const SiteIngestOptions& ingest = options.ingest;
+  const ReaderOptions& reader = ingest.reader;
+  return {{"dataset", ingest.dataset},
+          {"key", encode_name(ingest.key)},
+          {"paths", options.paths},
+          {"partition", options.partition ? Json(*options.partition) : Json()},
+          {"register", ingest.should_register},
+          {"replace", ingest.should_replace},
+          {"allow_empty", ingest.allows_empty_replacement},
+          {"feature_columns", reader.feature_columns},
+          {"ignore_columns", reader.ignored_columns},
+          {"id_column", reader.id_column},
+          {"weight_column", reader.weight_column},
+          {"delimiter", reader.delimiter ? Json(std::string(1, *reader.delimiter)) : Json()},
+          {"decimal_comma", reader.has_decimal_comma},
+          {"decimal_point", reader.has_decimal_point},
+          {"header", reader.has_header ? Json(*reader.has_header) : Json()},
+          {"skip_invalid_rows", reader.skip_invalid_rows},
+          {"allow_precision_loss", reader.allow_precision_loss}};
+}
+
 void run_ingest(IngestCommandOptions options) {
   validate_name("dataset", options.ingest.dataset);
-  check_parquet_summaries(options.paths);
+  if (options.fleet.has_all_sites) {
+    run_operation(options.client, options.fleet, "/v1/operations/ingest", encode_ingest(options));
+    return;
+  }
   const auto print_features = record_features(options.ingest.reader);
   const IngestReport report = ingest_with_progress(options);
   if (!options.client.is_json) {
@@ -127,6 +143,14 @@ auto refuse_unknown_site(const Operation& operation) {
 void drop_partitions(const DropCommandOptions& options) {
   DropRequest request = options.drop;
   validate_name("dataset", request.dataset);
+  if (options.fleet.has_all_sites) {
+    run_operation(options.client, options.fleet, "/v1/operations/drop-partition",
+                  {{"dataset", request.dataset},
+                   {"key", encode_name(request.key)},
+                   {"names", request.names},
+                   {"before", encode_name(options.before)}});
+    return;
+  }
   request.stop_token = watch_interrupts();
   const ClusterConfig config = load_cluster_config(options.client.config_path);
   refuse_unknown_site([&] { return config.get_node(NodeRole::kSite, options.site); });
@@ -152,8 +176,7 @@ void add_retry_options(CLI::App& command, std::string& key, std::optional<std::u
   add_if_version_option(command, if_version);
 }
 
-void add_store_options(CLI::App& command, std::string& site, std::string& replica_of, std::string& dataset) {
-  command.add_option("--site", site, "Name of the site")->required();
+void add_store_options(CLI::App& command, std::string& replica_of, std::string& dataset) {
   command.add_option("--replica-of", replica_of, "Change this node's copy of that site, which is in the same region")
       ->check([](const std::string& name) { return name.empty() ? "expected a site's name" : ""; });
   command.add_option("--dataset", dataset, "Name of the dataset")->capture_default_str();
@@ -163,20 +186,25 @@ void define_drop(CLI::App& command) {
   command.description("Remove partitions from a site's dataset as one new version");
   auto options = std::make_shared<DropCommandOptions>();
   add_client_options(command, options->client);
-  add_store_options(command, options->site, options->replica_of, options->drop.dataset);
-  command.add_option("NAMES", options->drop.names, "The partitions")->required();
+  add_store_options(command, options->replica_of, options->drop.dataset);
+  command.add_option("NAMES", options->drop.names, "The partitions");
   command.add_flag("--purge", options->drop.should_purge,
                    "Erase their rows, IDs and labels now, even if jobs have pinned them");
   add_retry_options(command, options->drop.key, options->drop.if_version);
+  CLI::Option* all_sites =
+      add_site_options(command, options->site, options->fleet, {"--replica-of", "--purge", "--if-version"});
+  command.add_option("--before", options->before, "With --all-sites: every named partition that precedes this name")
+      ->check(make_name_validator("before"))
+      ->needs(all_sites);
   command.callback([options] { drop_partitions(*options); });
 }
 
 void define_ingest(CLI::App& command) {
-  command.description("Add files to a site's dataset as one new version; run it on the site's host");
+  command.description("Add files to a site's dataset as one new version");
   auto options = std::make_shared<IngestCommandOptions>();
   SiteIngestOptions& ingest = options->ingest;
   add_client_options(command, options->client);
-  add_store_options(command, options->site, ingest.replica_of, ingest.dataset);
+  add_store_options(command, ingest.replica_of, ingest.dataset);
   command
       .add_option(
           "PATHS", options->paths,
@@ -194,6 +222,7 @@ void define_ingest(CLI::App& command) {
   command.add_flag("--register", ingest.should_register,
                    "Use Parquet, .npy and .fvecs files in place instead of copying them; they must then not change");
   add_retry_options(command, ingest.key, ingest.if_version);
+  add_site_options(command, options->site, options->fleet, {"--replica-of", "--purge", "--if-version"});
   add_reader_options(command, ingest.reader);
   command.callback([options] { run_ingest(*options); });
 }

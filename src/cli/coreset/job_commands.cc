@@ -7,6 +7,7 @@
 
 #include "cli/coreset/client_options.h"
 #include "cli/coreset/commands.h"
+#include "cli/coreset/fleet_options.h"
 #include "cli/coreset/initial_centers.h"
 #include "cli/coreset/progress.h"
 #include "rpc/http.h"
@@ -22,6 +23,10 @@ struct JobCommandOptions {
   JobOptions job;
   std::string job_id;
   std::string idempotency_key;
+  // Of submit.
+  std::string series;
+  std::vector<std::string> regions;
+  std::vector<std::string> excluded_regions;
   // Of assign.
   std::vector<std::string> sites;
   std::string comparison_job_id;
@@ -124,7 +129,16 @@ const CommandRegistration kSubmit("submit", [](CLI::App& command) {
   add_data_options(command, options->job);
   add_start_options(command, options->job);
   add_submission_options(command, *options);
-  command.callback([options] { create_job("/v1/jobs", options->job.encode_parameters(), *options); });
+  add_region_options(command, options->regions, options->excluded_regions);
+  command.add_option("--series", options->series, "Start warm from the last done job with this name, or cold if none")
+      ->check(make_name_validator("series"));
+  command.callback([options] {
+    Json body = options->job.encode_parameters();
+    body.update({{"series", encode_name(options->series)},
+                 {"regions", options->regions},
+                 {"excluded_regions", options->excluded_regions}});
+    create_job("/v1/jobs", std::move(body), *options);
+  });
 });
 
 const CommandRegistration kRerun("rerun", [](CLI::App& command) {

@@ -8,6 +8,7 @@
 #include "base/message.h"
 #include "cli/coreset/client_options.h"
 #include "cli/coreset/commands.h"
+#include "cli/coreset/fleet_options.h"
 #include "cli/coreset/ingest.h"
 #include "cli/coreset/interrupt.h"
 #include "cli/coreset/label_file_export.h"
@@ -17,16 +18,6 @@
 
 namespace coreset {
 namespace {
-
-struct ExportOptions {
-  ClientOptions client;
-  std::string job_id;
-  std::string site;
-  std::string replica_of;
-  std::string first_partition;
-  std::string last_partition;
-  std::filesystem::path output_path;
-};
 
 const Json& get_version(const Json& report, const std::string& site) {
   for (const Json& version : report.at("versions")) {
@@ -69,10 +60,47 @@ void check_output_at_all_sites(const std::filesystem::path& output_path, const C
   }
 }
 
-void run_export(const ExportOptions& options) {
+void run_export(const ExportOptions& options, const FleetOptions& fleet) {
+  if (fleet.has_all_sites) {
+    check_labels_path(options.output_path);
+    run_operation(options.client, fleet, make_job_target(options.job_id) + "/export-labels",
+                  {{"output", options.output_path},
+                   {"first_partition", encode_name(options.first_partition)},
+                   {"last_partition", encode_name(options.last_partition)}});
+    return;
+  }
+  const auto [row_count, is_recomputed] = export_site_labels(options, watch_interrupts());
+  const std::string& site = options.replica_of.empty() ? options.site : options.replica_of;
+  if (options.client.is_json) {
+    fmt::print("{}\n", format_json({{"site", site}, {"row_count", row_count}, {"is_recomputed", is_recomputed}}, 2));
+  } else {
+    fmt::print("{} {} labels to {}\n", is_recomputed ? "recomputed and wrote" : "wrote", row_count,
+               options.output_path.string());
+  }
+}
+
+const CommandRegistration kExportLabels("export-labels", [](CLI::App& command) {
+  command.description("Write a site's labels from an assign job to Parquet, on the site's host");
+  const auto options = std::make_shared<ExportOptions>();
+  command.add_option("JOB_ID", options->job_id, "As printed by assign")->required();
+  add_client_options(command, options->client);
+  command.add_option("--replica-of", options->replica_of, "Export that site's labels from this node's copy");
+  command.add_option("--first-partition", options->first_partition, "Leave out the partitions before this name")
+      ->check(make_name_validator("first_partition"));
+  command.add_option("--last-partition", options->last_partition, "Leave out the partitions after this name")
+      ->check(make_name_validator("last_partition"));
+  command.add_option("--output", options->output_path, "Parquet file for site, id, label, distance and partition")
+      ->required();
+  const auto fleet = std::make_shared<FleetOptions>();
+  add_site_options(command, options->site, *fleet, {"--replica-of"});
+  command.callback([options, fleet] { run_export(*options, *fleet); });
+});
+
+}  // namespace
+
+LabelExportResult export_site_labels(const ExportOptions& options, const std::stop_token& stop_token) {
   check_labels_path(options.output_path);
-  const std::stop_token interrupt = watch_interrupts();
-  ApiClient client = options.client.create_site_client(options.site, interrupt);
+  ApiClient client = options.client.create_site_client(options.site, stop_token);
   const Json report = client.send_request("GET", make_job_target(options.job_id) + "/report.json");
   check_argument(report.at("kind") == "assign",
                  "cannot export labels: job_id={0} has kind={1}, expected assign; run `coreset assign {0}` and export "
@@ -85,42 +113,16 @@ void run_export(const ExportOptions& options) {
   LabelExportRequest request = make_request(report, options.output_path);
   request.first_partition = options.first_partition;
   request.last_partition = options.last_partition;
-  const auto [row_count, is_recomputed] = [&] {
-    ProgressLine progress;
-    LabelExportDependencies dependencies = make_dependencies(progress);
-    dependencies.open_catalog = make_catalog_factory(client, options.site);
-    dependencies.fetch_labeling_input = [&] {
-      return parse_message<proto::LabelingInput>(
-          client.send_bytes("GET", fmt::format("{}/sites/{}/holders/{}/labeling", make_job_target(options.job_id),
-                                               encode_url_component(site), encode_url_component(options.site))));
-    };
-    return export_store_labels(store, get_row_count(report, site), request, dependencies, interrupt);
-  }();
-  if (options.client.is_json) {
-    fmt::print("{}\n", format_json({{"site", site}, {"row_count", row_count}, {"is_recomputed", is_recomputed}}, 2));
-  } else {
-    fmt::print("{} {} labels to {}\n", is_recomputed ? "recomputed and wrote" : "wrote", row_count,
-               options.output_path.string());
-  }
+  ProgressLine progress;
+  LabelExportDependencies dependencies = make_dependencies(progress);
+  dependencies.open_catalog = make_catalog_factory(client, options.site);
+  dependencies.fetch_labeling_input = [&] {
+    return parse_message<proto::LabelingInput>(
+        client.send_bytes("GET", fmt::format("{}/sites/{}/holders/{}/labeling", make_job_target(options.job_id),
+                                             encode_url_component(site), encode_url_component(options.site))));
+  };
+  return export_store_labels(store, get_row_count(report, site), request, dependencies, stop_token);
 }
-
-const CommandRegistration kExportLabels("export-labels", [](CLI::App& command) {
-  command.description("Write a site's labels from an assign job to Parquet; run it on the site's host");
-  const auto options = std::make_shared<ExportOptions>();
-  command.add_option("JOB_ID", options->job_id, "As printed by assign")->required();
-  add_client_options(command, options->client);
-  command.add_option("--site", options->site, "Name of the site")->required();
-  command.add_option("--replica-of", options->replica_of, "Export that site's labels from this node's copy");
-  command.add_option("--first-partition", options->first_partition, "Leave out the partitions before this name")
-      ->check(make_name_validator("first_partition"));
-  command.add_option("--last-partition", options->last_partition, "Leave out the partitions after this name")
-      ->check(make_name_validator("last_partition"));
-  command.add_option("--output", options->output_path, "Parquet file for site, id, label, distance and partition")
-      ->required();
-  command.callback([options] { run_export(*options); });
-});
-
-}  // namespace
 
 void export_labels(const ClusterConfig& config, const Json& report, const std::vector<std::string>& sites,
                    const std::filesystem::path& path, const std::stop_token& stop_token) {

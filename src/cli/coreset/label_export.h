@@ -5,10 +5,25 @@
 #include <string>
 #include <vector>
 
+#include "cli/coreset/client_options.h"
+#include "cli/coreset/label_file_export.h"
 #include "coordinator/api/api_json.h"
 #include "rpc/cluster_config.h"
 
 namespace coreset {
+
+struct ExportOptions {
+  ClientOptions client;
+  std::string job_id;
+  std::string site;
+  std::string replica_of;
+  std::string first_partition;
+  std::string last_partition;
+  std::filesystem::path output_path;
+};
+
+// Writes the labels of one site, whose directory must be on this host.
+LabelExportResult export_site_labels(const ExportOptions& options, const std::stop_token& stop_token);
 
 // Streams the labels of `sites`, whose directories must be on this host, to one Parquet file that replaces `path`
 // atomically. `report` is that of a done assign job.

@@ -88,6 +88,7 @@ void print_optional_parameters(const Json& job) {
   if (job.at("kind") != "cluster") {
     print_field("kind", fmt::format("{} of job {}", get_text(job, "kind"), get_text(job, "source_job_id")));
   }
+  if (!job.at("series").is_null()) print_field("series", get_text(job, "series"));
   if (!parameters.at("warm_start_job_id").is_null())
     print_field("warm start", get_text(parameters, "warm_start_job_id"));
   if (parameters.at("standardize") == true) {

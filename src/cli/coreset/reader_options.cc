@@ -52,13 +52,16 @@ void add_reader_options(CLI::App& command, ReaderOptions& options) {
       ->group(group);
 }
 
+std::string describe_features(const std::vector<std::string>& names) {
+  constexpr std::size_t kMaxNameCount = 100;
+  return fmt::format("feature columns  {}{}\n", fmt::join(names | std::views::take(kMaxNameCount), ", "),
+                     names.size() > kMaxNameCount ? fmt::format(" and {} more", names.size() - kMaxNameCount) : "");
+}
+
 std::function<void()> record_features(ReaderOptions& options) {
-  static constexpr std::size_t kMaxNameCount = 100;
   const auto lines = std::make_shared<Guarded<std::set<std::string>>>();
   options.report_features = [lines](const std::vector<std::string>& names) {
-    lines->lock()->insert(
-        fmt::format("feature columns  {}{}\n", fmt::join(names | std::views::take(kMaxNameCount), ", "),
-                    names.size() > kMaxNameCount ? fmt::format(" and {} more", names.size() - kMaxNameCount) : ""));
+    lines->lock()->insert(describe_features(names));
   };
   return [lines] { fmt::print("{}", fmt::join(*lines->lock(), "")); };
 }

@@ -25,6 +25,7 @@
 #include "rpc/node_name.h"
 #include "rpc/rpc_server.h"
 #include "rpc/tls_transport.h"
+#include "site/operation_runner.h"
 #include "site/site_service.h"
 #include "storage/partitions/segment_store.h"
 #include "testbed/synthetic_source.h"
@@ -65,7 +66,9 @@ void run_site(ClusterConfig config, const std::filesystem::path& config_path, co
                       .import_directory = std::bind_front(import_node_directory, config_path, node.name),
                       .retention = config.limits.get_retention()});
   try_create_daemon_marker(store);
-  SiteService service(store, get_system_runtime(), make_node_catalog_factory(config_path, node.name));
+  OperationRunner operations({std::filesystem::read_symlink("/proc/self/exe").replace_filename("coreset"),
+                              "site-operation", "--config=" + config_path.string(), "--site=" + node.name});
+  SiteService service(store, get_system_runtime(), make_node_catalog_factory(config_path, node.name), &operations);
   const RpcServer server(
       config, node, add_probe_handler(config, node, nullptr, std::bind_front(&SiteService::handle_request, &service)));
   // Parsing a large cluster's configuration takes more memory than the rest of an idle site.
@@ -73,7 +76,10 @@ void run_site(ClusterConfig config, const std::filesystem::path& config_path, co
   release_free_memory();
   const std::jthread synchronizer(
       [&](const std::stop_token& stop_token) { run_store_synchronization(store, config_path, stop_token); });
-  wait_for_shutdown(node, [&] { service.expire_sessions(); });
+  wait_for_shutdown(node, [&] {
+    service.expire_sessions();
+    operations.expire_operations();
+  });
 }
 
 std::filesystem::path get_relay_directory(const std::filesystem::path& config_path, const NodeConfig& node) {

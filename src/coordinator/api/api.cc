@@ -12,15 +12,16 @@
 #include "coordinator/api/labeling_route.h"
 #include "coordinator/api/log_routes.h"
 #include "coordinator/api/metrics.h"
+#include "coordinator/api/operation_routes.h"
 #include "coordinator/api/profile_route.h"
 #include "coordinator/api/result_download.h"
 #include "coordinator/lifecycle/job_admission.h"
 #include "coordinator/lifecycle/job_estimate.h"
+#include "coordinator/operations/operation_request.h"
 
 namespace coreset {
 namespace {
 
-constexpr double kMaxWaitSeconds = 60;
 constexpr std::int64_t kDefaultListLimit = 50;
 constexpr std::int64_t kMaxListLimit = 1000;
 
@@ -90,15 +91,27 @@ HttpResponse get_openapi_document(const Call& /*call*/) {
   return make_response("application/json", std::string(std::begin(kOpenApiDocument), std::end(kOpenApiDocument)));
 }
 
+// The job's excluded_sites also get the sites that the request's regions leave out.
+proto::JobParameters decode_job_parameters(const Call& call, const JsonRequest& body) {
+  proto::JobParameters parameters = decode_parameters(body);
+  for (const std::string& site :
+       list_sites_outside_regions(call.context.config, call.read_catalog()->get_dataset(parameters.dataset()),
+                                  body.get_strings("regions"), body.get_strings("excluded_regions"))) {
+    parameters.add_excluded_sites(site);
+  }
+  return parameters;
+}
+
 HttpResponse submit_job(const Call& call) {
-  const JsonRequest body(call.request.body,
-                         {"dataset", "k", "epsilon", "seed", "excluded_sites", "site_timeout_seconds", "standardize",
-                          "metric", "skip_zero_vectors", "warm_start_job_id", "allow_empty_sites", "first_partition",
-                          "last_partition", "initial_centers", "initial_feature_names", "idempotency_key"});
+  const JsonRequest body(
+      call.request.body,
+      {"dataset", "k", "epsilon", "seed", "excluded_sites", "site_timeout_seconds", "standardize", "metric",
+       "skip_zero_vectors", "warm_start_job_id", "allow_empty_sites", "first_partition", "last_partition",
+       "initial_centers", "initial_feature_names", "idempotency_key", "series", "regions", "excluded_regions"});
   const std::unique_ptr<Float64Matrix> centers = body.get_matrix("initial_centers");
-  return make_json_response(
-      encode_job(call.get_lifecycle().submit_job(decode_parameters(body), body.get_name("idempotency_key"),
-                                                 centers.get(), body.get_strings("initial_feature_names"))));
+  return make_json_response(encode_job(call.get_lifecycle().submit_job(
+      decode_job_parameters(call, body), body.get_name("idempotency_key"), centers.get(),
+      body.get_strings("initial_feature_names"), body.get_name("series"))));
 }
 
 HttpResponse list_jobs(const Call& call) {
@@ -115,9 +128,7 @@ HttpResponse list_jobs(const Call& call) {
 }
 
 HttpResponse get_job(const Call& call) {
-  const std::chrono::duration<double> timeout(call.get_number("wait_seconds", 0.0, kMaxWaitSeconds));
-  return make_json_response(
-      encode_job(call.get_term().wait_for_job(call.get_job_id(), std::chrono::ceil<Milliseconds>(timeout))));
+  return make_json_response(encode_job(call.get_term().wait_for_job(call.get_job_id(), call.get_wait_time())));
 }
 
 HttpResponse cancel_job(const Call& call) {
@@ -168,13 +179,16 @@ HttpResponse submit_recluster_job(const Call& call) {
 }
 
 HttpResponse get_report(const Call& call) {
-  const proto::JobRecord record = call.get_done_job();
-  Json report = encode_full_report(*call.read_catalog(), record);
+  proto::JobRecord record = call.get_done_job();
   const Caller& caller = call.context.caller;
+  // A site gets what it needs to export its labels. Every site may ask at once, so the others are not even encoded.
+  auto& versions = *record.mutable_versions()->mutable_versions();
+  const auto is_hidden = [&](const proto::SiteVersion& version) {
+    return !caller.is_reader && !caller.can_hold_site(version.site());
+  };
+  versions.erase(std::remove_if(versions.begin(), versions.end(), is_hidden), versions.end());
+  Json report = encode_full_report(*call.read_catalog(), record);
   if (caller.is_reader) return make_json_response(report);
-  // A site gets what it needs to export its labels.
-  std::erase_if(report["versions"].get_ref<Json::array_t&>(),
-                [&](const Json& version) { return !caller.can_hold_site(version.at("site")); });
   return make_json_response({{"job_id", report["job_id"]},
                              {"kind", report["kind"]},
                              {"source_job_id", report["source_job_id"]},
@@ -234,6 +248,12 @@ constexpr auto kRoutes = std::to_array<Route>({
     {"GET", "/v1/jobs/{job_id}/coreset_weights.npy", download_array<ResultArray::kWeights>},
     {"GET", "/v1/jobs/{job_id}/centers.npy", download_array<ResultArray::kCenters>},
     {"GET", "/v1/jobs/{job_id}/sites/{site}/holders/{holder}/labeling", get_labeling_input, Audience::kHolder},
+    {"POST", "/v1/jobs/{job_id}/export-labels", submit_export_operation},
+    {"POST", "/v1/operations/ingest", submit_ingest_operation},
+    {"POST", "/v1/operations/drop-partition", submit_drop_operation},
+    {"GET", "/v1/operations", list_operations, Audience::kReaders, {"limit"}},
+    {"GET", "/v1/operations/{operation_id}", get_operation, Audience::kReaders, {"wait_seconds"}},
+    {"POST", "/v1/operations/{operation_id}/cancel", cancel_operation},
     {"GET", "/v1/datasets", list_datasets, Audience::kReaders},
     {"GET", "/v1/datasets/{dataset}", get_dataset, Audience::kReaders},
     {"GET", "/v1/datasets/{dataset}/partitions", list_partitions, Audience::kReaders},

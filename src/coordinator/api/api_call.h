@@ -42,6 +42,13 @@ struct Call {
     return value;
   }
 
+  // Of the query parameter wait_seconds.
+  [[nodiscard]] Milliseconds get_wait_time() const {
+    constexpr double kMaxWaitSeconds = 60;
+    return std::chrono::ceil<Milliseconds>(
+        std::chrono::duration<double>(get_number("wait_seconds", 0.0, kMaxWaitSeconds)));
+  }
+
   [[nodiscard]] proto::JobRecord get_done_job() const {
     proto::JobRecord record = get_lifecycle().get_job(get_job_id());
     if (record.state() != proto::JOB_STATE_DONE) {

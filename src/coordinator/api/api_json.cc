@@ -127,6 +127,7 @@ Json encode_common_members(const proto::JobRecord& record) {
       {"job_id", record.specification().job_id()},
       {"kind", get_kind_name(parameters.kind())},
       {"source_job_id", parameters.kind() == proto::JOB_KIND_CLUSTER ? Json() : Json(parameters.source_job_id())},
+      {"series", encode_name(record.series())},
       {"start_job_id", encode_name(get_start_job_id(record))},
       {"comparison_job_id", encode_name(parameters.comparison_job_id())},
       {"initial_centers_digest", encode_name(boost::algorithm::hex_lower(parameters.initial_centers_digest()))},

@@ -28,9 +28,11 @@ LeaderTerm::LeaderTerm(const ClusterConfig& config, Database& database, std::uin
       catalog_(*log_),
       lifecycle_(
           config, store_, catalog_, transport, runtime, [this] { notify_change(); }, std::move(list_entry_links)),
-      catalog_operations_(config, catalog_, store_, lifecycle_, runtime) {
+      catalog_operations_(config, catalog_, store_, lifecycle_, runtime),
+      operations_(config, {database, epoch}, catalog_, transport, runtime) {
   import_job_store({database, epoch}, catalog_, config.job_store.sqlite_path);
   catalog_operations_.recover_jobs();
+  operations_.resume_operations();
   scheduler_ = std::jthread([this] { run_scheduler(); });
   notifier_ = std::jthread([this, &config, epoch, &transport](const std::stop_token& stop_token) {
     HolderNotifier(config, catalog_, epoch, transport, runtime_).notify_holders(stop_token);

@@ -8,6 +8,7 @@
 
 #include "coordinator/lifecycle/catalog_operations.h"
 #include "coordinator/lifecycle/job_lifecycle.h"
+#include "coordinator/operations/operation_manager.h"
 
 namespace coreset {
 
@@ -25,6 +26,7 @@ class LeaderTerm {
   [[nodiscard]] CatalogLeader& get_catalog() { return catalog_; }
   [[nodiscard]] CatalogOperations& get_catalog_operations() { return catalog_operations_; }
   [[nodiscard]] JobLifecycle& get_lifecycle() { return lifecycle_; }
+  [[nodiscard]] OperationManager& get_operations() { return operations_; }
 
   // Returns the job as soon as its state is final, and otherwise after `timeout` or when the term ends.
   [[nodiscard]] proto::JobRecord wait_for_job(const std::string& job_id, Milliseconds timeout);
@@ -32,6 +34,7 @@ class LeaderTerm {
   // Interrupts the jobs and the calls of wait_for_job.
   void stop() {
     lifecycle_.stop();
+    operations_.stop();
     notifier_.request_stop();
     maintainer_.request_stop();
   }
@@ -52,6 +55,7 @@ class LeaderTerm {
   CatalogLeader catalog_;
   JobLifecycle lifecycle_;
   CatalogOperations catalog_operations_;
+  OperationManager operations_;
   std::jthread scheduler_;
   std::jthread notifier_;
   std::jthread maintainer_;

@@ -68,9 +68,13 @@ class JobLifecycle {
   // different request or is deleted; a job that was refused or has failed passes its key to the new one instead.
   // `initial_centers` may be null. Throws kInvalidArgument for bad parameters, and kResourceExhausted if the queue is
   // full or the job cannot fit in memory.
-  proto::JobRecord submit_job(const proto::JobParameters& parameters, const std::string& idempotency_key,
+  //
+  // Unless it has a start of its own, a job of a `series` starts warm from the series' last done job; kNotFound if that
+  // is lost. While the series has an unfinished job, an equal request returns it, and another throws kConflict.
+  proto::JobRecord submit_job(proto::JobParameters parameters, const std::string& idempotency_key,
                               const Float64Matrix* initial_centers = nullptr,
-                              const std::vector<std::string>& initial_feature_names = {});
+                              const std::vector<std::string>& initial_feature_names = {},
+                              const std::string& series = "");
   // Submits a job that recomputes a done job on its version list. Throws kConflict if the original is not done.
   proto::JobRecord rerun_job(const std::string& original_job_id, const std::string& idempotency_key);
   // Both submit a job that builds on a done job, and throw as the functions of derived_jobs.h do.
@@ -156,6 +160,9 @@ class JobLifecycle {
   // Returns the job that the same request has created under the key. Building its record again may fail or differ once
   // the sites have changed.
   std::optional<proto::JobRecord> find_repeated_job(const std::string& idempotency_key, std::uint64_t request_checksum);
+  std::optional<proto::JobRecord> find_unfinished_job(const std::string& dataset, const std::string& series);
+  // Returns the last done job of a series without an unfinished one, or the empty string.
+  std::string find_series_head(const std::string& dataset, const std::string& series);
   [[nodiscard]] proto::JobRecord get_parent_job(const std::string& job_id);
   proto::JobRecord update_job(const std::string& job_id, const RecordUpdate& modify);
   // Retries until the store commits, and does nothing to a job whose state is already final.
@@ -205,6 +212,8 @@ class JobLifecycle {
   // No job expires before this Unix time.
   Guarded<Milliseconds> next_expiry_time_;
 
+  // Held during the submission of a series' job. Taken before write_mutex_.
+  std::mutex series_mutex_;
   // Held during a deletion. Taken before write_mutex_.
   std::mutex deletion_mutex_;
   // Held across a write to the store and the matching change of jobs_. Taken before mutex_.

@@ -174,8 +174,10 @@ proto::VersionList JobLifecycle::commit_pin(ActiveJob& job, const proto::JobReco
   };
   const auto plan_pin = [&](const CatalogState& state) {
     if (!select_rows(state)) return proto::CatalogEntry();
-    return plan_job_pin(state, job.job_id, record.specification().parameters().dataset(), selection->record.versions(),
-                        runtime_.get_unix_time().count());
+    proto::CatalogEntry entry = plan_job_pin(state, job.job_id, record.specification().parameters().dataset(),
+                                             selection->record.versions(), runtime_.get_unix_time().count());
+    for (proto::JobChange& change : *entry.mutable_job_changes()) change.set_series(record.series());
+    return entry;
   };
   while (true) {
     // A job that waits for a late site costs no round.

@@ -16,7 +16,7 @@ namespace coreset {
 namespace {
 
 bool is_same_request(const proto::JobRecord& left, const proto::JobRecord& right) {
-  return left.original().job_id() == right.original().job_id() &&
+  return left.original().job_id() == right.original().job_id() && left.series() == right.series() &&
          (left.has_original() || left.has_fixed_versions() == right.has_fixed_versions()) &&
          left.specification().parameters().SerializeAsString() ==
              right.specification().parameters().SerializeAsString();
@@ -76,13 +76,30 @@ std::string attach_initial_centers(const Float64Matrix* centers, proto::JobRecor
 
 }  // namespace
 
-proto::JobRecord JobLifecycle::submit_job(const proto::JobParameters& parameters, const std::string& idempotency_key,
+proto::JobRecord JobLifecycle::submit_job(proto::JobParameters parameters, const std::string& idempotency_key,
                                           const Float64Matrix* initial_centers,
-                                          const std::vector<std::string>& initial_feature_names) {
-  const std::uint64_t checksum = compute_request_checksum(parameters, initial_centers);
+                                          const std::vector<std::string>& initial_feature_names,
+                                          const std::string& series) {
+  std::uint64_t checksum = compute_request_checksum(parameters, initial_centers);
+  std::unique_lock series_lock(series_mutex_, std::defer_lock);
+  if (!series.empty()) {
+    checksum = compute_checksum(fmt::format("{} {}", checksum, series));
+    series_lock.lock();
+  }
   if (auto job = find_repeated_job(idempotency_key, checksum)) return *std::move(job);
   validate_name("dataset", parameters.dataset());
+  if (!series.empty()) {
+    if (const auto job = find_unfinished_job(parameters.dataset(), series)) {
+      if (job->request_checksum() == checksum) return get_record(job->specification().job_id());
+      throw Error(ErrorCode::kConflict, "series={} has the unfinished job_id={}; wait for it, or cancel it", series,
+                  job->specification().job_id());
+    }
+    if (parameters.source_job_id().empty() && initial_centers == nullptr) {
+      parameters.set_source_job_id(find_series_head(parameters.dataset(), series));
+    }
+  }
   proto::JobRecord record;
+  record.set_series(series);
   record.set_request_checksum(checksum);
   *record.mutable_specification() =
       make_specification(config_, catalog_.read_state()->get_dataset(parameters.dataset()), parameters);

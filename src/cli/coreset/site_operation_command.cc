@@ -1,0 +1,96 @@
+// The command through which a site's daemon runs its part of an operation; see site/operation_runner.h.
+#include <unistd.h>
+
+#include <memory>
+
+#include "base/parallel.h"
+#include "base/partition_digest.h"
+#include "cli/coreset/commands.h"
+#include "cli/coreset/commit_output.h"
+#include "cli/coreset/ingest.h"
+#include "cli/coreset/label_export.h"
+#include "rpc/site_status.h"
+#include "site/site_paths.h"
+
+namespace coreset {
+namespace {
+
+ReaderOptions decode_reader_options(const proto::OperationParameters& parameters) {
+  return {.feature_columns = {std::from_range, parameters.feature_columns()},
+          .ignored_columns = {std::from_range, parameters.ignore_columns()},
+          .id_column = parameters.id_column(),
+          .weight_column = parameters.weight_column(),
+          .delimiter = parameters.delimiter().empty() ? std::nullopt : std::optional(parameters.delimiter().front()),
+          .has_decimal_comma = parameters.decimal_comma(),
+          .has_decimal_point = parameters.decimal_point(),
+          .has_header = parameters.has_header() ? std::optional(parameters.header()) : std::nullopt,
+          .skip_invalid_rows = parameters.skip_invalid_rows(),
+          .allow_precision_loss = parameters.allow_precision_loss()};
+}
+
+void run_ingest(const ClusterConfig& config, const NodeConfig& site, const proto::SiteOperation& operation,
+                proto::SiteStatus& status) {
+  const proto::OperationParameters& parameters = operation.parameters();
+  std::vector<std::filesystem::path> paths;
+  for (const std::string& pattern : parameters.paths()) paths.push_back(resolve_input_path(site, pattern));
+  const SiteIngestOptions options{{.dataset = parameters.dataset(),
+                                   .should_replace = parameters.replace(),
+                                   .should_register = parameters.register_(),
+                                   .allows_empty_replacement = parameters.allow_empty(),
+                                   .key = parameters.key(),
+                                   .command_id = compute_digest(operation.operation_id()),
+                                   .base_index = operation.base_index(),
+                                   .reader = decode_reader_options(parameters)}};
+  ApiClient client(config, {.keeps_connections = false, .site = site.name});
+  const IngestReport report =
+      ingest_paths(config, client, site.name, paths,
+                   parameters.has_partition() ? std::optional(parameters.partition()) : std::nullopt, options);
+  status.set_added_row_count(sum_rows(report.outcome.added_partitions()));
+  status.set_removed_row_count(sum_rows(report.outcome.removed_partitions()));
+  status.set_skipped_row_count(report.skipped_row_count);
+}
+
+proto::SiteStatus run_site_operation(const std::filesystem::path& config_path, const std::string& site_name) {
+  try {
+    proto::SiteOperation operation;
+    check_argument(operation.ParseFromFileDescriptor(STDIN_FILENO), "standard input is no SiteOperation");
+    const ClusterConfig config = load_cluster_config(config_path);
+    const NodeConfig& site = config.get_node(NodeRole::kSite, site_name);
+    set_thread_count(site.thread_count);
+    proto::SiteStatus status;
+    status.set_state(proto::SiteStatus::STATE_DONE);
+    if (operation.kind() == proto::OPERATION_KIND_INGEST) {
+      run_ingest(config, site, operation, status);
+      return status;
+    }
+    check_argument(operation.kind() == proto::OPERATION_KIND_EXPORT, "a site cannot run an operation of kind={}",
+                   proto::OperationKind_Name(operation.kind()));
+    const proto::OperationParameters& parameters = operation.parameters();
+    // GCC 15 destroys a nested aggregate twice if a later initializer throws.
+    const std::filesystem::path output_path = prepare_output_path(site, parameters.output());
+    const ExportOptions options{.client = {.config_path = config_path},
+                                .job_id = parameters.job_id(),
+                                .site = site_name,
+                                .first_partition = parameters.first_partition(),
+                                .last_partition = parameters.last_partition(),
+                                .output_path = output_path};
+    status.set_label_count(export_site_labels(options, {}).row_count);
+    return status;
+  } catch (const Error& error) {
+    return make_error_status(error.get_code(), error.what());
+  } catch (const std::exception& error) {
+    return make_error_status(ErrorCode::kInternal, error.what());
+  }
+}
+
+const CommandRegistration kRegistration("site-operation", [](CLI::App& command) {
+  command.description("For coresetd: run a site's part of a command with --all-sites");
+  const auto config_path = std::make_shared<std::filesystem::path>();
+  const auto site = std::make_shared<std::string>();
+  command.add_option("--config", *config_path, "The cluster's TOML file")->required();
+  command.add_option("--site", *site, "Name of the site")->required();
+  command.callback([=] { fmt::print("{}", run_site_operation(*config_path, *site).SerializeAsString()); });
+});
+
+}  // namespace
+}  // namespace coreset

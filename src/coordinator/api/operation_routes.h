@@ -1,0 +1,15 @@
+// The handlers of the routes of operations (docs/api.md).
+#pragma once
+
+#include "coordinator/api/api_call.h"
+
+namespace coreset {
+
+HttpResponse submit_ingest_operation(const Call& call);
+HttpResponse submit_drop_operation(const Call& call);
+HttpResponse submit_export_operation(const Call& call);
+HttpResponse list_operations(const Call& call);
+HttpResponse get_operation(const Call& call);
+HttpResponse cancel_operation(const Call& call);
+
+}  // namespace coreset

@@ -1,0 +1,123 @@
+#include "coordinator/operations/operation_request.h"
+
+#include <algorithm>
+#include <ranges>
+#include <set>
+
+#include "base/error.h"
+#include "coordinator/lifecycle/job_admission.h"
+#include "coordinator/lifecycle/site_location.h"
+#include "rpc/node_name.h"
+
+namespace coreset {
+namespace {
+
+// Each request to a relay or site repeats the parameters.
+constexpr std::size_t kMaxParameterSizeBytes = 256 << 10;
+
+void validate_path(std::string_view parameter, const std::string& path) {
+  check_argument(path.starts_with('/') && escape_name(path) == path,
+                 "{}={:.200}, expected an absolute path without control characters, which each site resolves",
+                 parameter, escape_name(path));
+}
+
+void validate_parameters(proto::OperationKind kind, const proto::OperationParameters& parameters) {
+  check_argument(parameters.ByteSizeLong() <= kMaxParameterSizeBytes,
+                 "the parameters have size_bytes={}, expected at most {}", parameters.ByteSizeLong(),
+                 kMaxParameterSizeBytes);
+  validate_name("dataset", parameters.dataset());
+  check_argument(parameters.site_timeout_seconds() > 0, "site_timeout_seconds=0, expected at least 1");
+  if (parameters.has_key()) validate_name("key", parameters.key());
+  if (parameters.has_partition()) validate_name("partition", parameters.partition());
+  if (parameters.has_before()) validate_name("before", parameters.before());
+  if (parameters.has_first_partition()) validate_name("first_partition", parameters.first_partition());
+  if (parameters.has_last_partition()) validate_name("last_partition", parameters.last_partition());
+  for (const std::string& name : parameters.names()) validate_name("partition", name);
+  for (const std::string& path : parameters.paths()) validate_path("path", path);
+  if (kind == proto::OPERATION_KIND_INGEST) {
+    check_argument(!parameters.paths().empty(), "paths is empty, expected at least one path");
+    check_argument(!parameters.has_delimiter() || parameters.delimiter().size() == 1,
+                   "delimiter={:?}, expected one ASCII character", parameters.delimiter());
+    check_argument(!parameters.decimal_comma() || !parameters.decimal_point(),
+                   "the request has both decimal_comma and decimal_point, expected at most one of them");
+  } else if (kind == proto::OPERATION_KIND_DROP) {
+    check_argument(parameters.names().empty() == parameters.has_before(),
+                   "a drop needs exactly one of the partitions' names and `before`");
+  } else {
+    validate_path("output", parameters.output());
+    check_argument(parameters.output().contains("{site}"),
+                   "output={} lacks {{site}}, so sites that share a file system would replace each other's labels",
+                   parameters.output());
+  }
+}
+
+std::set<std::string> list_candidate_sites(const ClusterConfig& config, const DatasetCatalog& catalog,
+                                           const proto::JobRecord& assign_job, const proto::OperationRecord& record) {
+  if (record.kind() != proto::OPERATION_KIND_EXPORT) {
+    return {std::from_range, list_unretired_sites(config, catalog) | std::views::keys};
+  }
+  check_argument(assign_job.specification().parameters().kind() == proto::JOB_KIND_ASSIGN,
+                 "cannot export labels: job_id={0} is no assign job; run `coreset assign {0}` and export the job that "
+                 "it prints",
+                 record.parameters().job_id());
+  return {std::from_range, assign_job.versions().versions() | std::views::transform(&proto::SiteVersion::site)};
+}
+
+}  // namespace
+
+std::vector<std::string> list_sites_outside_regions(const ClusterConfig& config, const DatasetCatalog& catalog,
+                                                    const std::vector<std::string>& regions,
+                                                    const std::vector<std::string>& excluded_regions) {
+  if (regions.empty() && excluded_regions.empty()) return {};
+  for (const auto* names : {&regions, &excluded_regions}) {
+    for (const std::string& name : *names) {
+      check_argument(std::ranges::contains(config.regions, name, &RegionConfig::name),
+                     "region={:.100} is not in the cluster", escape_name(name));
+    }
+  }
+  const SiteRegions locations = locate_sites(config, catalog);
+  std::vector<std::string> sites;
+  for (const std::string& site : list_unretired_sites(config, catalog) | std::views::keys) {
+    const std::string region = locations.contains(site) ? locations.at(site)->name : "";
+    if (std::ranges::contains(excluded_regions, region) ||
+        (!regions.empty() && !std::ranges::contains(regions, region))) {
+      sites.push_back(site);
+    }
+  }
+  return sites;
+}
+
+void plan_operation(const ClusterConfig& config, const CatalogState& state, const proto::JobRecord& assign_job,
+                    proto::OperationRecord& record) {
+  const proto::OperationParameters& parameters = record.parameters();
+  validate_parameters(record.kind(), parameters);
+  const DatasetCatalog& catalog = state.get_dataset(parameters.dataset());
+  check_argument(record.kind() != proto::OPERATION_KIND_DROP || has_version(catalog),
+                 "no site has a version of dataset={:?}; nothing was dropped", parameters.dataset());
+  for (const std::string& name : parameters.names()) {
+    if (std::ranges::any_of(catalog.sites, [&](const auto& site) { return site.second.names.contains(name); }))
+      continue;
+    throw Error(ErrorCode::kNotFound, "no site has ever had partition={:?} in dataset={:?}; nothing was dropped", name,
+                parameters.dataset());
+  }
+  std::set<std::string> sites = list_candidate_sites(config, catalog, assign_job, record);
+  for (const std::string& site : parameters.sites()) {
+    check_argument(sites.contains(site),
+                   "sites names site={:.100}, which is not in the cluster, the dataset or the job", escape_name(site));
+  }
+  if (!parameters.sites().empty()) sites = {parameters.sites().begin(), parameters.sites().end()};
+  const SiteRegions nodes = locate_nodes(config);
+  for (const std::string& site : parameters.excluded_sites()) {
+    check_argument(sites.erase(site) > 0 || nodes.contains(site) || find_site(catalog, site) != nullptr,
+                   "excluded_sites names site={:.100}, which is not in the cluster", escape_name(site));
+  }
+  for (const std::string& site : list_sites_outside_regions(config, catalog, {std::from_range, parameters.regions()},
+                                                            {std::from_range, parameters.excluded_regions()})) {
+    sites.erase(site);
+  }
+  check_argument(!sites.empty(), "the operation selects site_count=0, expected at least 1");
+  for (const std::string& site : sites) record.add_sites()->set_name(site);
+  record.set_base_index(state.get_index());
+}
+
+}  // namespace coreset

@@ -1,0 +1,73 @@
+"""submit --series, --region and --exclude-region."""
+
+import pytest
+from fleet import Fleet
+
+import coreset
+
+A, B, C = Fleet.SITES
+
+
+def get_warm_start(report):
+    return report["parameters"]["warm_start_job_id"]
+
+
+def test_job_starts_from_the_last_done_job_of_its_own_series(fleet):
+    fleet.ingest_everywhere(50, partition="1")
+    first = fleet.run_json("submit", k=3, series="nightly", idempotency_key="first", wait=True)
+    assert (first["series"], get_warm_start(first)) == ("nightly", None)
+    assert get_warm_start(fleet.run_job(3, series="other")) is None
+    fleet.run_job(3)
+    fleet.finish_job(fleet.client.rerun_job(first["job_id"]))
+
+    fleet.ingest_everywhere(60, partition="2")
+    fleet.set_node_state(B, "cut")
+    fleet.expect_refusal(B, k=3, series="nightly")
+    fleet.set_node_state(B, "up")
+    with fleet.stop_nodes():
+        pass
+    second = fleet.run_job(3, series="nightly")
+    assert (second["series"], second["start_job_id"]) == ("nightly", first["job_id"])
+    assert get_warm_start(fleet.run_job(3, series="nightly")) == second["job_id"]
+    assert fleet.run_json("submit", k=3, series="nightly", idempotency_key="first")["job_id"] == first["job_id"]
+
+
+def test_series_has_one_unfinished_job(fleet):
+    fleet.ingest_everywhere(50, partition="1")
+    job_id = fleet.client.submit_job(3, series="nightly", last_partition="2")["job_id"]
+    assert fleet.client.submit_job(3, series="nightly", last_partition="2")["job_id"] == job_id
+    with pytest.raises(coreset.ConflictError, match=f"unfinished job_id={job_id}"):
+        fleet.client.submit_job(3, series="nightly")
+    fleet.client.cancel_job(job_id)
+    assert get_warm_start(fleet.run_job(3, series="nightly")) is None
+
+
+@pytest.mark.parametrize("cause", ["the job store has lost", "was deleted"])
+def test_lost_predecessor_is_refused_until_the_job_names_its_start(fleet, tmp_path, cause):
+    fleet.ingest_everywhere(50)
+    fleet.run_job(3, series="nightly")
+    fleet.back_up_job_store(tmp_path / "backup")
+    job_id = fleet.run_job(3, series="nightly")["job_id"]
+    centers = fleet.client.fetch_centers(job_id)
+    if cause == "was deleted":
+        fleet.client.delete_job(job_id)
+    else:
+        fleet.restore_job_store(tmp_path / "backup")
+    with pytest.raises(coreset.NotFoundError, match=f"job_id={job_id}, which {cause}.*--initial-centers"):
+        fleet.client.submit_job(3, series="nightly")
+    job_id = fleet.run_job(3, series="nightly", initial_centers=centers)["job_id"]
+    assert get_warm_start(fleet.run_job(3, series="nightly")) == job_id
+
+
+def test_regions_select_the_sites_of_a_job(fleet):
+    fleet.ingest_everywhere(50)
+    for options, excluded_sites in [
+        ({"region": "east"}, [C]),
+        ({"exclude_region": "east"}, [A, B]),
+        ({"region": "east", "exclude_site": B}, [B, C]),
+    ]:
+        job = fleet.run_json("submit", k=3, wait=True, **options)
+        assert job["parameters"]["excluded_sites"] == excluded_sites
+        assert job["result"]["point_count"] == 150 - 50 * len(excluded_sites)
+    with pytest.raises(coreset.InvalidArgumentError, match="region=north"):
+        fleet.client.submit_job(3, excluded_regions=["north"])
