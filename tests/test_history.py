@@ -320,7 +320,7 @@ def miscount_beside_notification(model, excess_bytes, size_bytes=500):
     miscount_metered_bytes(model, "total", excess_bytes - size_bytes)
     end = model.get_operations("meter")[-1].end - 0.001
     sizes = {"total": size_bytes, "cross_region": 0}
-    call = {"start": end - 0.001, "end": end, "bytes": sizes, "is_upper_bound": False}
+    call = {"start": end - 0.001, "end": end, "bytes": sizes, "is_upper_bound": False, "site_count": 1}
     model.operations.append(Operation("notifications", {}, end, end, {"calls": [call]}))
 
 

@@ -49,6 +49,7 @@ def check_metered_bytes(model: Model) -> Iterator[Violation]:
     calls = [call for log in model.get_operations("notifications") for call in log.result["calls"]]
     for call in calls:  # The coordinator states these sizes itself, so they must not be able to hide a job's bytes.
         limit_bytes = MAX_NOTIFICATION_BYTES + int(HEARTBEAT_BYTES_PER_SECOND * (call["end"] - call["start"]))
+        limit_bytes *= max(call["site_count"], 1)
         if not call["is_upper_bound"] and call["bytes"]["total"] > limit_bytes:
             yield Violation("byte_count", f"notification={call}, expected at most {limit_bytes} bytes")
     for meter in model.get_operations("meter"):

@@ -9,6 +9,7 @@ from history.operations import Json
 
 MESSAGE_PATTERN = re.compile(
     r"notification of node=(\S+) (started|ended): total_bytes=(\d+) cross_region_bytes=(\d+) is_upper_bound=(\w+)"
+    r" site_count=(\d+)"
 )
 
 
@@ -18,10 +19,10 @@ def read_notifications(log_path: Path) -> list[Json]:
     latest_calls: dict[str, Json] = {}
     for line in log_path.read_text().splitlines():
         if match := MESSAGE_PATTERN.search(line):
-            node, event, total_bytes, cross_region_bytes, is_upper_bound = match.groups()
+            node, event, total_bytes, cross_region_bytes, is_upper_bound, site_count = match.groups()
             unix_seconds = datetime.fromisoformat(json.loads(line)["time"]).timestamp()
             if event == "started":
-                latest_calls[node] = {"start": unix_seconds}
+                latest_calls[node] = {"start": unix_seconds, "site_count": int(site_count)}
                 calls.append(latest_calls[node])
             latest_calls[node] |= {
                 "end": unix_seconds + 0.001,  # The log rounds down to milliseconds.

@@ -103,8 +103,9 @@ void CacheNotifier::notify_target(std::size_t target_index, std::uint64_t purge_
   if (target.relay == nullptr) request.mutable_release()->mutable_sites()->Assign(nodes.begin(), nodes.end());
   for (const NodeConfig& relay : target.region->relays) {
     if (target.relay != nullptr && target.relay != &relay) continue;
+    const std::string description = target.relay != nullptr ? relay.name : relay.name + "/sites";
     const proto::RelayReply reply =
-        send_notification(transport_, *target.region, relay.name, relay.name, request, stop_source_.get_token());
+        send_notification(transport_, *target.region, relay.name, description, request, stop_source_.get_token());
     if (!reply.has_payload() && (target.relay != nullptr || !reply.has_blocked_status())) continue;
     state.lock();
     for (const std::string& node : nodes) {

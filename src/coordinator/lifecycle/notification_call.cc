@@ -31,8 +31,9 @@ proto::RelayReply send_notification(Transport& transport, const RegionConfig& re
   std::uint64_t site_bytes = release.sites_size() * max_call_bytes;
   bool is_upper_bound = true;
   const auto log_bytes = [&](std::string_view event) {
-    spdlog::info("notification of node={} {}: total_bytes={} cross_region_bytes={} is_upper_bound={}", node, event,
-                 link_bytes + site_bytes, region.is_local ? 0 : link_bytes, is_upper_bound);
+    spdlog::info("notification of node={} {}: total_bytes={} cross_region_bytes={} is_upper_bound={} site_count={}",
+                 node, event, link_bytes + site_bytes, region.is_local ? 0 : link_bytes, is_upper_bound,
+                 release.sites_size());
   };
   // Accounts for the call if this process crashes.
   log_bytes("started");
