@@ -42,13 +42,19 @@ LabelUpdater::LabelUpdater(const Predictor& predictor, std::span<const std::uint
                            std::span<const std::uint64_t> checksums)
     : predictor_(predictor),
       changed_centers_(list_changed_centers(earlier_checksums, checksums)),
-      is_changed_(std::max(earlier_checksums.size(), checksums.size())) {
+      is_changed_(std::max(earlier_checksums.size(), checksums.size())),
+      safe_costs_(is_changed_.size()) {
   std::ranges::fill(is_changed_ | std::views::drop(checksums.size()), 1);
   for (const std::uint32_t center : changed_centers_) is_changed_[center] = 1;
   if (changed_centers_.empty()) return;
   const Model& model = predictor.get_model();
   changed_predictor_.emplace(
       Model{.centers = gather_rows<double>(model.centers, changed_centers_), .transform = model.transform});
+  // A center is farther from a row than its own if it is over twice as far from that one.
+  const Predictor center_predictor({.centers = changed_predictor_->get_model().centers});
+  std::vector<std::int64_t> labels(checksums.size());
+  center_predictor.find_labels<double>({model.centers}, labels, std::span(safe_costs_).first(checksums.size()));
+  for (double& cost : safe_costs_) cost *= predictor.get_cost_factor() / 4;
 }
 
 template <typename T>
@@ -57,8 +63,11 @@ std::size_t LabelUpdater::update_labels(BasicMatrixView<const T> rows, std::span
   std::vector<std::int64_t> changed_labels(rows.row_count, -1);
   std::vector<double> changed_costs(rows.row_count, std::numeric_limits<double>::infinity());
   std::vector<double> max_costs(rows.row_count);
-  for (std::size_t row = 0; row < rows.row_count; ++row)
-    max_costs[row] = labels[row] < 0 ? 0 : bound_tied_cost(costs[row], rows.dimension);
+  for (std::size_t row = 0; row < rows.row_count; ++row) {
+    max_costs[row] = bound_tied_cost(costs[row], rows.dimension);
+    if (labels[row] < 0 || bound_tied_cost(max_costs[row], rows.dimension) < safe_costs_[labels[row]])
+      max_costs[row] = -1;
+  }
   if (changed_predictor_)
     changed_predictor_->find_labels<T>({.rows = rows, .max_costs = max_costs}, changed_labels, changed_costs);
 

@@ -41,6 +41,7 @@ class LabelUpdater {
   const Predictor& predictor_;
   std::vector<std::uint32_t> changed_centers_;
   std::vector<std::uint8_t> is_changed_;        // Also for the removed centers.
+  std::vector<double> safe_costs_;              // Per center, the cost below which no changed center can take its rows.
   std::optional<Predictor> changed_predictor_;  // Unset if changed_centers_ is empty.
 };
 

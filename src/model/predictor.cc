@@ -148,20 +148,21 @@ std::vector<std::uint32_t> Predictor::list_near_rows(MatrixView rows, std::span<
   // No searched row is farther from a center.
   const double max_distance = 2 * kMaxSearchedMagnitude * std::sqrt(rows.dimension);
   std::vector<float> bounds(rows.row_count);
-  for (std::size_t row = 0; row < rows.row_count; ++row) {
+  std::vector<std::uint32_t> near_rows;
+  for (std::uint32_t row = 0; row < rows.row_count; ++row) {
+    if (max_costs[row] < 0) continue;
+    near_rows.push_back(row);
     const double distance =
         std::min(std::sqrt(max_costs[row] / get_cost_factor()) * scale_ + rounding_error, max_distance);
     const float radius = NearestSoFar::bound_distance_above(static_cast<float>(distance * distance), rows.dimension);
     bounds[row] = radius * radius;
   }
+  if (near_rows.empty()) return near_rows;
   std::vector<std::uint8_t> is_near(rows.row_count);
   index_.search_rows(
-      {.rows = rows, .needs_alternatives = false, .bound_factor = 1, .max_costs = bounds},
+      {.rows = rows, .row_indexes = near_rows, .needs_alternatives = false, .bound_factor = 1, .max_costs = bounds},
       [&](std::size_t row, const NearCenters& nearest) { is_near[row] = nearest.cost <= bounds[row] ? 1 : 0; });
-  std::vector<std::uint32_t> near_rows;
-  for (std::uint32_t row = 0; row < rows.row_count; ++row) {
-    if (is_near[row] != 0) near_rows.push_back(row);
-  }
+  std::erase_if(near_rows, [&](std::uint32_t row) { return is_near[row] == 0; });
   return near_rows;
 }
 

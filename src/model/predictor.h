@@ -31,6 +31,8 @@ class Predictor {
   explicit Predictor(Model model);
 
   [[nodiscard]] const Model& get_model() const { return model_; }
+  // Between unit vectors, the squared distance is twice the cosine distance.
+  [[nodiscard]] double get_cost_factor() const { return model_.transform.is_cosine ? 0.5 : 1; }
 
   // `labels` has one entry per row, and so has `costs` unless it is empty. A cost is a squared distance or a cosine
   // distance. A skipped zero vector gets the label -1 and the cost NaN.
@@ -54,8 +56,6 @@ class Predictor {
   // most.
   [[nodiscard]] std::vector<std::uint32_t> list_near_rows(MatrixView rows, std::span<const double> max_costs,
                                                           float rounding_error) const;
-  // Between unit vectors, the squared distance is twice the cosine distance.
-  [[nodiscard]] double get_cost_factor() const { return model_.transform.is_cosine ? 0.5 : 1; }
   template <typename T>
   [[nodiscard]] double compute_cost(std::span<const T> row, std::size_t center) const;
 

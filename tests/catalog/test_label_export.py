@@ -102,3 +102,24 @@ def test_labels_join_their_rows_within_a_range_of_partitions(fleet, tmp_path, id
         assert export_rows(**bounds) == [row for row in labels if row["partition"] in expected_names]
     with pytest.raises(coreset.InvalidArgumentError, match="is after last_partition"):
         export_rows(first_partition="11", last_partition="9")
+
+
+def test_reused_labels_equal_computed_ones_and_survive_the_purge_of_another_partition(fleet):
+    for day in (1, 2, 3):
+        fleet.ingest_rows(fleet.A, make_rows(300, day), partition=str(day))
+    earlier_job_id = fleet.run_job(20, allow_empty_sites=True, last_partition="2")["job_id"]
+    earlier_assign_job_id = fleet.finish_job(fleet.client.assign_labels(earlier_job_id))["job_id"]
+    job_id = fleet.run_job(21, allow_empty_sites=True, first_partition="2", warm_start_job_id=earlier_job_id)["job_id"]
+    reused = fleet.finish_job(fleet.client.assign_labels(job_id, comparison_job_id=earlier_job_id))
+
+    coreset.drop_partitions("1", site=fleet.A, config_path=fleet.config_path, purge=True)
+    with pytest.raises(coreset.NotFoundError, match="purged"):
+        fleet.read_labels(earlier_assign_job_id, fleet.A)
+    [label_path] = fleet.get_disk(fleet.A).glob("labels/*")
+    reused_labels = fleet.read_labels(reused["job_id"], fleet.A)
+
+    label_path.unlink()
+    expected = fleet.finish_job(fleet.client.assign_labels(job_id, comparison_job_id=earlier_job_id))
+    assert reused_labels == fleet.read_labels(expected["job_id"], fleet.A)
+    for member in ("digest", "exact_cost", "cluster_sizes"):
+        assert reused[member] == expected[member]
