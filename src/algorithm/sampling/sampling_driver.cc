@@ -162,6 +162,7 @@ class SamplingDriver {
     describe_reservoirs(summaries, sum);
     check_inherited_sample(sum.totals.sample(),
                            static_cast<double>(std::reduce(plan.sample_sizes().begin(), plan.sample_sizes().end())));
+    check_inherited_cells(summaries, sum);
     return outcome_;
   }
 
@@ -185,6 +186,17 @@ class SamplingDriver {
     const double size_ratio = static_cast<double>(totals.sample_size()) / planned_size;
     if (size_ratio > kMaxPlanGrowth || size_ratio < 1 / kMaxPlanGrowth)
       throw StalePlan(fmt::format("the reservoir has {:.2f} times the planned rows", size_ratio));
+  }
+
+  // A cell that is far from the others needs its samples however little weight it has left, and no total shows that.
+  void check_inherited_cells(std::span<const proto::ReservoirSummary> summaries, const TotalsSum& sum) const {
+    std::vector<double> certain_weights(sum.cell_weights.size());
+    for (const proto::ReservoirSummary& summary : summaries)
+      std::ranges::transform(certain_weights, summary.certain_weights(), certain_weights.begin(), std::plus());
+    const std::size_t count =
+        count_undersampled_cells(SamplingLog(outcome_.plan.entries()).get_rates(), reservoir_size_, sum.cell_weights,
+                                 certain_weights, sum.totals.sample().has_weights());
+    if (count > 0) throw StalePlan(fmt::format("cell_count={} cells have shrunk to too few sampled rows", count));
   }
 
   // Equal rows merge only within a slice, so data with few distinct rows, or a reservoir that travels whole, has one.

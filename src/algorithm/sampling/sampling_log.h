@@ -23,6 +23,9 @@ class SamplingLog {
   // These throw kInvalidArgument if the log has no such entry.
   [[nodiscard]] const proto::IndexPlan& get_index_plan() const;
   [[nodiscard]] double get_depth() const;
+  [[nodiscard]] const proto::SamplingRates& get_rates() const {
+    return get_last_entry(proto::SamplingEntry::kRates).rates();
+  }
   [[nodiscard]] std::size_t get_cell_count() const;
   [[nodiscard]] std::vector<Sketch> decode_seeds() const;
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstddef>
 #include <cstdint>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -37,6 +38,13 @@ struct CellCountSums {
 [[nodiscard]] std::string compute_added_cell_rates(const proto::SamplingRates& rates, const CellCountSums& counts,
                                                    const CellCountSums& unsaturated_counts, double min_sample_size,
                                                    double max_sample_size);
+
+// Returns the number of cells that have lost so much weight since `rates` were computed for `sample_size` that they
+// expect under a third of their equal share of the samples, and that new rates would sample three times as densely.
+// `certain_weights` is the part of `cell_weights` that is sampled with certainty.
+[[nodiscard]] std::size_t count_undersampled_cells(const proto::SamplingRates& rates, double sample_size,
+                                                   std::span<const double> cell_weights,
+                                                   std::span<const double> certain_weights, bool has_weights);
 
 // Decoded SamplingRates. Immutable and thread-safe.
 class RateTable {
