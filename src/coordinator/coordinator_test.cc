@@ -300,6 +300,8 @@ TEST_F(CoordinatorTest, SiteCertificateReachesOnlyThatSitesRecords) {
   EXPECT_FALSE(report.contains("cluster_sizes"));
   ASSERT_EQ(report["versions"].size(), 1);
   EXPECT_EQ(report["versions"][0]["site"], "west/0");
+  const std::string target = fmt::format("/v1/jobs/{}/report.json?site=west%2F0", job_id);
+  EXPECT_EQ(Json::parse(send_request("GET", target).body).at("versions"), report["versions"]);
 }
 
 TEST_F(CoordinatorTest, RecordedHolderWithoutWritePermissionOnlySynchronizes) {

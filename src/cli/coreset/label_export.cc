@@ -70,7 +70,7 @@ void run_export(const ExportOptions& options, const FleetOptions& fleet) {
     return;
   }
   const auto [row_count, is_recomputed] = export_site_labels(options, watch_interrupts());
-  const std::string& site = options.replica_of.empty() ? options.site : options.replica_of;
+  const std::string& site = options.get_labeled_site();
   if (options.client.is_json) {
     fmt::print("{}\n", format_json({{"site", site}, {"row_count", row_count}, {"is_recomputed", is_recomputed}}, 2));
   } else {
@@ -101,7 +101,9 @@ const CommandRegistration kExportLabels("export-labels", [](CLI::App& command) {
 LabelExportResult export_site_labels(const ExportOptions& options, const std::stop_token& stop_token) {
   check_labels_path(options.output_path);
   ApiClient client = options.client.create_site_client(options.site, stop_token);
-  const Json report = client.send_request("GET", make_job_target(options.job_id) + "/report.json");
+  const std::string& site = options.get_labeled_site();
+  const Json report = client.send_request(
+      "GET", fmt::format("{}/report.json?site={}", make_job_target(options.job_id), encode_url_component(site)));
   check_argument(report.at("kind") == "assign",
                  "cannot export labels: job_id={0} has kind={1}, expected assign; run `coreset assign {0}` and export "
                  "the job that it prints",
@@ -109,7 +111,6 @@ LabelExportResult export_site_labels(const ExportOptions& options, const std::st
   const ClusterConfig config = load_cluster_config(options.client.config_path);
   SegmentStore store = open_holder_store(config, options.site, options.replica_of, &client);
   check_output_at_all_sites(options.output_path, config);
-  const std::string& site = store.get_site();
   LabelExportRequest request = make_request(report, options.output_path);
   request.first_partition = options.first_partition;
   request.last_partition = options.last_partition;

@@ -20,6 +20,8 @@ struct ExportOptions {
   std::string first_partition;
   std::string last_partition;
   std::filesystem::path output_path;
+
+  [[nodiscard]] const std::string& get_labeled_site() const { return replica_of.empty() ? site : replica_of; }
 };
 
 // Writes the labels of one site, whose directory must be on this host.

@@ -184,6 +184,7 @@ HttpResponse get_report(const Call& call) {
   // A site gets what it needs to export its labels. Every site may ask at once, so the others are not even encoded.
   auto& versions = *record.mutable_versions()->mutable_versions();
   const auto is_hidden = [&](const proto::SiteVersion& version) {
+    if (call.parameters.contains("site") && version.site() != call.parameters.at("site")) return true;
     return !caller.is_reader && !caller.can_hold_site(version.site());
   };
   versions.erase(std::remove_if(versions.begin(), versions.end(), is_hidden), versions.end());
@@ -242,7 +243,7 @@ constexpr auto kRoutes = std::to_array<Route>({
     {"POST", "/v1/jobs/{job_id}/rerun", rerun_job},
     {"POST", "/v1/jobs/{job_id}/assign", submit_assign_job},
     {"POST", "/v1/jobs/{job_id}/recluster", submit_recluster_job},
-    {"GET", "/v1/jobs/{job_id}/report.json", get_report, Audience::kReadersAndSites},
+    {"GET", "/v1/jobs/{job_id}/report.json", get_report, Audience::kReadersAndSites, {"site"}},
     {"GET", "/v1/jobs/{job_id}/profile.json", get_profile},
     {"GET", "/v1/jobs/{job_id}/coreset_points.npy", download_array<ResultArray::kPoints>},
     {"GET", "/v1/jobs/{job_id}/coreset_weights.npy", download_array<ResultArray::kWeights>},
