@@ -154,11 +154,11 @@ def test_unreachable_site_shows_in_the_progress_and_fails_after_the_timeout(flee
 
 def test_delayed_site_does_not_undo_a_later_command(fleet, rows):
     fleet.set_node_state(B, "cut")
-    operation = ingest_day(fleet, 1, rows)
+    operation = ingest_day(fleet, 1, rows, partition=DAY_1)
     path = write_table(fleet.input_root / "fixed.parquet", shopper=[5000], embedding=rows[:1].tolist())
     fleet.ingest_rows(B, path, partition=DAY_1, id_column="shopper")
     fleet.set_node_state(B, "up")
-    with pytest.raises(coreset.ConflictError, match=f"1 of 3 sites failed, such as site={B}"):
+    with pytest.raises(coreset.ConflictError, match=f"1 of 3 sites failed, such as site={B}.*another command named"):
         fleet.finish_operation(operation)
     assert [site["row_count"] for site in fleet.client.list_partitions()] == [100, 1, 100]
 
