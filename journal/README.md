@@ -156,10 +156,12 @@ With later fixes of the catalog, segment IDs and partition bounds.
 | [1760](1760-parts-per-slice.md) | Parts per slice, shared between jobs |
 | [1780](1780-jobs-share-blobs.md) | Jobs share blobs |
 | [1781](1781-lineage-and-retention.md) | Which jobs inherit, and what relays keep |
+| [1800](1800-challenger.md) | A warm job solves from scratch only after its rows have changed |
 | [1820](1820-cheaper-cold-solver.md) | A cheaper cold solver |
 | [1840](1840-rows-that-remain-keep-their-id.md) | Rows that remain at a center keep its ID |
 | [1841](1841-points-and-dates-in-partition-names.md) | Points and compact dates in partition names |
 | [1860](1860-charging-a-lost-relay-session.md) | A restarted relay was charged for bytes that it never sent |
+| [1900](1900-assign-reuses-earlier-labels.md) | assign reuses earlier labels |
 
 ## Tests and benchmarks
 

@@ -298,7 +298,7 @@ def test_warm_start_keeps_ids_and_reports_drift(cluster, tmp_path, options):
     np.testing.assert_allclose(drift["distances"], lengths**2 / 2 if "metric" in options else lengths, atol=1e-5)
     assert np.argsort(drift["distances"])[-2:].tolist() == first_ids[:2].tolist()
     assert output.report["cluster_sizes"] == pytest.approx(cluster.run_json("assign", job_id)["cluster_sizes"], 0.05)
-    assert output.report["budget"] == cluster.run_json("estimate", k=K, **options)["budget"]
+    assert output.report["budget"] == cluster.run_json("estimate", k=K, warm_start=first_id, **options)["budget"]
     assert "identical result" in cluster.run_command("rerun", job_id, wait=True)
 
 
