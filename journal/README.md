@@ -161,6 +161,7 @@ With later fixes of the catalog, segment IDs and partition bounds.
 | [1840](1840-rows-that-remain-keep-their-id.md) | Rows that remain at a center keep its ID |
 | [1841](1841-points-and-dates-in-partition-names.md) | Points and compact dates in partition names |
 | [1860](1860-charging-a-lost-relay-session.md) | A restarted relay was charged for bytes that it never sent |
+| [1880](1880-operations-and-series.md) | One host runs the night: operations and series |
 | [1900](1900-assign-reuses-earlier-labels.md) | assign reuses earlier labels |
 
 ## Tests and benchmarks

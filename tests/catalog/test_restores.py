@@ -85,6 +85,9 @@ def test_job_waits_for_an_ingest_that_snapshots_of_the_job_store_and_its_site_la
         assert deployment.count_clustered_rows() == 330
     deployment.restore_disks("main", "a")
     assert sum(version["row_count"] for version in deployment.create_client().list_versions()) == 330
+    # A job that pins before the site has reported its loss is blocked by the site itself.
+    list_sites = deployment.create_client().list_partitions
+    wait_until(lambda: any(not partition["holders"] for site in list_sites() for partition in site["partitions"]))
     deployment.expect_blocked_job("a", "has no holder in its region with all of the selected partitions")
     deployment.ingest_rows("a", make_rows(30))
     assert deployment.count_clustered_rows() == 330

@@ -8,6 +8,7 @@ from history.model import Model
 from history.operations import Json, Violation
 
 BYTE_COUNTERS = ("total", "cross_region")
+MAX_PLAN_GROWTH = 1.25  # Of an inherited plan's reservoir.
 RELEASE_DELAY_SECONDS = 2
 RELEASE_BYTES_PER_CONNECTION = 2048  # A TLS handshake and one call.
 MAX_NOTIFICATION_BYTES = 2 * RELEASE_BYTES_PER_CONNECTION  # One connection to the relay, and one to the site.
@@ -33,11 +34,15 @@ def check_encodings(report: Json) -> Iterator[Violation]:
     """Divides all that the sites and the relays sent in a job without faults by the reservoir's and coreset's sizes.
 
     No step is left out. Cached rows count as sent, so that the row cache cannot hide a wasteful encoding.
+    A job that has abandoned an inherited plan has also fetched that plan's reservoir.
     """
+    has_abandoned_plan = bool((report.get("plan") or {}).get("renewal_reason"))
     for is_site_link, key in ((True, "reservoir_row_count"), (False, "coreset_row_count")):
         step_sizes = Counter({"reuse": 0 if is_site_link else report["reuse"]["size_bytes"]})
         for link in report["links"]:
             step_sizes[link["step"]] += link["upstream_bytes"] if link["is_site_link"] == is_site_link else 0
+        if is_site_link and has_abandoned_plan:
+            step_sizes["sample"] = round(step_sizes["sample"] / (1 + MAX_PLAN_GROWTH))
         bits_per_value = 8 * step_sizes.total() / (report[key] * report["dimension"])
         if bits_per_value > MAX_ENCODED_BITS_PER_VALUE:
             sizes = f"{key}={report[key]} took bits_per_value={bits_per_value:.1f} with step_sizes={dict(step_sizes)}"
