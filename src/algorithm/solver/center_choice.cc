@@ -44,8 +44,11 @@ RefineOutcome choose_centers(CoresetSampler& sampler, const proto::CenterSolutio
   const auto finish_cold_solve = [&](RefineOutcome chosen) {
     chosen.statistics.set_refinement_round_count(round_count);
     chosen.statistics.set_is_cold_solved(true);
-    // Without validation rows, the reservoirs hold about all rows, and the job is small enough to solve every night.
-    if (sum_values(chosen.clusters.validated_cost.group_costs) > 0)
+    // A small job stores no baseline, so the next one solves from scratch too. Without validation rows, the reservoirs
+    // hold about all rows.
+    const std::size_t work =
+        estimate_search_work(count_search_rows(solver_options.k), options.dimension, solver_options.k);
+    if (work > steps.max_unconditional_work && sum_values(chosen.clusters.validated_cost.group_costs) > 0)
       chosen.baseline = measure_baseline(sampler, chosen.clusters);
     return chosen;
   };

@@ -32,6 +32,8 @@ struct ChoiceSteps {
   std::function<proto::CenterSolution()> solve_cold;
   // Calls task(0) and task(1), which may overlap.
   std::function<void(const std::function<void(std::size_t)>& task)> run_both;
+  // Up to this estimate_search_work(), solve_cold() takes about as long as a reliable challenger, and always runs.
+  std::size_t max_unconditional_work = 20'000'000;
 };
 
 // Refines `solution`, which is the encoded result of start_warm() for `initial` or else a cold one, and returns the

@@ -111,6 +111,8 @@ inline TestRefinement choose_test_centers(WeightedView rows, bool is_sample, Cor
   };
   steps.solve_cold = [&] { return encode_solution(solve_coreset(sampler, options)); };
   steps.run_both = [](const std::function<void(std::size_t)>& task) { run_parallel(2, task); };
+  // Small tests take the decisions of large jobs.
+  steps.max_unconditional_work = 0;
   static_cast<RefineOutcome&>(result) =
       choose_centers(sampler, encode_solution(solution), initial, options,
                      {rows.points.dimension, kRegionCount, 0.05, options.is_cosine, shared_centers}, steps);
