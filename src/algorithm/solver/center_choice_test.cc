@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "algorithm/clusters/center_arithmetic.h"
 #include "algorithm/solver/challenger.h"
 #include "algorithm/solver/refinement_messages.h"
 #include "algorithm/solver/test_job.h"
@@ -147,6 +148,57 @@ TEST(ShortSearchTest, CentersOfOlderOutliersAreNoReasonToSolveFromScratch) {
   const RefinedCenters clusters{.centers = solve_coreset(sampler, options).solution.clusters.means};
 
   EXPECT_FALSE(challenge_centers(sampler, options, measure_baseline(sampler, clusters), clusters.centers));
+}
+
+TEST(OutlierSearchTest, FindsBetterGroupsOfOutliers) {
+  const SolverOptions options{.k = 64};
+  const TestPopulation population(80, 48, 0.5, 0, 0, 1);
+  WeightedPoints rows = population.draw_rows(32'000, 1);
+  constexpr std::size_t kOutlierCount = 96;
+  for (float& value : std::span(rows.points.get_row(0).data(), kOutlierCount * 48)) value *= 20;
+  OutlierSampler sampler(rows, {.day_count = 16});
+  const auto is_challenged = [&](const Float64Matrix& centers) {
+    return challenge_centers(sampler, options, measure_baseline(sampler, {.centers = centers}), centers);
+  };
+  // The same clusters, and centers on arbitrary outliers.
+  const Float64Matrix centers = solve_coreset(sampler, options).solution.clusters.means;
+  Float64Matrix arbitrary_centers = centers;
+  for (std::size_t center = 0; center < options.k; ++center) {
+    if (compute_norm(centers.get_row(center)) > 2)
+      std::ranges::copy(rows.points.get_row(center), arbitrary_centers.get_row(center).begin());
+  }
+
+  EXPECT_FALSE(is_challenged(centers));
+  EXPECT_TRUE(is_challenged(arbitrary_centers));
+}
+
+// In each segment, three columns turn from normal to -1 or 1. No moment up to the third changes.
+TEST_F(ChallengerTest, BlockSearchFindsStructureInsideSegments) {
+  constexpr std::size_t kSegmentCount = 16;
+  const auto draw_segments = [](std::size_t binary_column_count) {
+    return [=](std::size_t row_count, std::uint64_t seed) {
+      Matrix points(row_count, kSegmentCount);
+      for (std::size_t index = 0; index < row_count; ++index) {
+        RandomStream random{seed, index};
+        const std::span<float> row = points.get_row(index);
+        const std::size_t segment = random.draw_index(kSegmentCount);
+        for (float& value : row) value = static_cast<float>(random.draw_normal());
+        for (std::size_t offset = 0; offset < binary_column_count; ++offset)
+          row[(segment + offset) % kSegmentCount] = random.draw_index(2) == 0 ? 1 : -1;
+        row[segment] += 20;
+      }
+      return points;
+    };
+  };
+  run_first_night(8 * kSegmentCount, draw_segments(0));
+
+  std::size_t cold_solve_count = 0;
+  for (std::size_t night = 1; night <= 10; ++night) {
+    run_night(draw_segments(3));
+    cold_solve_count += job_.statistics.is_cold_solved() ? 1 : 0;
+  }
+
+  EXPECT_GT(cold_solve_count, 0);
 }
 
 // No search on the coreset's rows finds these topics.

@@ -11,8 +11,8 @@ namespace coreset {
 // Describes the rows of a job that has solved from scratch, and whose result is `clusters`.
 proto::ChallengerBaseline measure_baseline(CoresetSampler& sampler, const RefinedCenters& clusters);
 
-// Returns whether the coreset's cost profile has changed since `baseline`, or a short search from scratch beats
-// `warm_centers` on the newest rows. The second finds strong structure that leaves the profile as it was.
+// Returns whether the coreset's cost profile has changed since `baseline`, or a search beats `warm_centers`: on the
+// outliers, on the newest rows, or inside a few blocks of clusters. Those find gains that leave the profile as it was.
 bool challenge_centers(CoresetSampler& sampler, const SolverOptions& options, const proto::ChallengerBaseline& baseline,
                        Float64MatrixView warm_centers);
 

@@ -1,6 +1,7 @@
 #include "algorithm/solver/warm_start.h"
 
 #include <algorithm>
+#include <cmath>
 #include <limits>
 #include <utility>
 #include <vector>
@@ -113,10 +114,13 @@ class WarmSearch {
     return total_gain;
   }
 
-  // Returns the estimates with a penalty on the labels that a relocation changes in clusters above the mean weight.
-  [[nodiscard]] std::vector<RelocationEstimate> add_label_penalties() const {
+  // Returns the estimates with penalties for their sampling error, and for the labels that a relocation changes in
+  // clusters above the mean weight.
+  [[nodiscard]] std::vector<RelocationEstimate> add_penalties() const {
     const std::vector<double>& weights = training_.get_clusters().weights;
     const double mean_weight = sum_values(weights) / static_cast<double>(options_.k);
+    const double relative_error =
+        std::sqrt(static_cast<double>(options_.k) / static_cast<double>(training_.get_rows().weights.size()));
     std::vector<RelocationEstimate> estimates = estimates_;
     for (std::size_t cluster = 0; cluster < options_.k; ++cluster) {
       // A tight cluster with most of the weight would otherwise forgo several percent of the total cost.
@@ -125,6 +129,9 @@ class WarmSearch {
       RelocationEstimate& estimate = estimates[cluster];
       // A gain stays positive, so that the center of an empty cluster can always be relocated.
       estimate.split_gain = std::max(estimate.split_gain - penalty, 1e-6 * estimate.split_gain);
+      // Among many clusters, both samples underestimate some loss, which thus counts with one standard error more. A
+      // cluster of certain rows has the same weight in both, and no error.
+      if (weights[cluster] != held_out_.get_clusters().weights[cluster]) estimate.removal_loss *= 1 + relative_error;
       estimate.removal_loss += penalty;
     }
     return estimates;
@@ -145,7 +152,7 @@ class WarmSearch {
   std::size_t relocate_centers(std::uint64_t seed) {
     estimates_.resize(options_.k);
     update_confirmed_estimates(training_, held_out_, seed, estimates_);
-    std::vector<RelocationEstimate> estimates = add_label_penalties();
+    std::vector<RelocationEstimate> estimates = add_penalties();
     add_distant_gain(estimates);
     Float64Matrix means = centers_;
     const std::vector<std::uint32_t> removed_centers =
