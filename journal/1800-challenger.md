@@ -70,7 +70,19 @@ Refinement sent 0.9 MB between regions. At k = 1,000, none of six ordinary night
 
 ## Limits
 
-- At k = 5,000 the profile has 32 rows per center. Its power depends on rows per center times ρ²/d, so topics as weak as those above would be found late. No chain with changes ran above k = 128.
+- At k = 5,000 the profile has 32 rows per center. Its power depends on rows per center times ρ²/d, so topics as weak as those above would be found late. No chain with weak topics ran above k = 128.
 - At d = 2 the comparison's standard error is 0.5% for k = 200, so single nights can exceed 1.01 times a cold job's cost even if every job solves from scratch.
 - Rescaling to the anchors' weights correlates the halves, and lowers the squared changes of the shares and the covariance by up to a tenth and a third of their thresholds.
 - While a change passes through the window, most nights solve from scratch.
+
+## Two gains that the profile and the short solve miss
+
+At k = 32, stationary rows with four outliers a day cost up to 1.056 times a cold job's, and segments in which three columns turn from normal to ±1 cost 1.022.
+A job whose search takes up to about 2 CPU seconds now always solves from scratch. That alone only hides both: with 16 times the segments and outliers, at k = 512, they cost 1.021 and 1.032.
+
+- **Outliers.** Better groups of them take relocations that lose at first. On a summary of the outliers and one mean per cluster, perturbing the warm centers shows a gain of 0.5 to 1.5%,
+  against at most 0.16% on `nightly`. A search from scratch on the summary shows the same gains for 2 to 4 times the CPU. Worst cost: 1.006 at k = 512, where every night solves from scratch.
+- **Segments.** The whole solver on blocks of 32 clusters gains 0.2 to 0.6% on the newest quarter of the coreset, 1.4% on the newest half, and 0.1% on all of it (night 6 to 8 of 12).
+  Annealing the warm centers gains half as much. Blocks of a center's nearest neighbors cut equidistant segments to pieces and found nothing, so blocks grow by single linkage.
+  The search needs over 100 rows per center, and is skipped above k·(d + 96) = 312,500, such as k = 887 at d = 256. Larger jobs can still miss such structure.
+- **A relocation on unchanged rows** at k = 1,000 and d = 2 came from a removal's loss that was estimated on 17 rows per sample. Losses now count with one standard error more.
