@@ -29,6 +29,9 @@ class FleetMonitor final : public Transport {
 
   std::string call(const std::string& node, std::string_view request, const CallOptions& options,
                    ByteCount& byte_count) override;
+  [[nodiscard]] std::size_t count_idle_connections(const std::string& node) override {
+    return transport_.count_idle_connections(node);
+  }
 
   // Returns this coordinator, then each region's relays and sites. Probes them, unless it has just done so.
   [[nodiscard]] std::vector<NodeStatus> list_nodes();

@@ -15,6 +15,7 @@ class FleetMonitorTest : public testing::Test, protected LoopbackCluster, protec
     if (is_isolated_) throw Error(ErrorCode::kUnavailable, "connection reset");
     return "";
   }
+  std::size_t count_idle_connections(const std::string& node) override { return node == relay.name ? 3 : 0; }
 
   Milliseconds get_monotonic_time() override { return time_; }
   Milliseconds get_unix_time() override { return time_; }
@@ -37,6 +38,13 @@ TEST_F(FleetMonitorTest, IsolationIsFoundAlthoughTheLastCallToOneRelayWasAnswere
 
   time_ += std::chrono::seconds(5);
   EXPECT_THAT(monitor.find_service_defect(false), testing::Optional(testing::HasSubstr("no relay answers")));
+}
+
+// A job opens its connections ahead of the coreset step only if the idle connection count is too low.
+TEST_F(FleetMonitorTest, ReturnsTheIdleConnectionCountOfItsTransport) {
+  FleetMonitor monitor(config, coordinator, *this, *this);
+  EXPECT_EQ(monitor.count_idle_connections(relay.name), 3);
+  EXPECT_EQ(monitor.count_idle_connections(other_relay.name), 0);
 }
 
 }  // namespace
