@@ -29,12 +29,17 @@ std::shared_ptr<RegionCoreset> select_coreset(StepContext& context) {
 
 }  // namespace
 
+std::string handle_anchor_points(StepContext& context) {
+  return get_anchored_reservoir(context).sample.inputs.anchors.value().SerializeAsString();
+}
+
 std::string handle_header(StepContext& context) {
   proto::RelayLogEntry entry;
   proto::RegionHeader& header = *entry.mutable_inherited_header() =
       select_coreset(context)->fetch_codec(context.access).get_header();
   // A job that inherits the header then names it by its digest.
   context.shared_states.entry_cache.add_entry(entry.SerializeAsString(), context.client.get_job_id());
+  header.clear_anchors();
   header.clear_initial_centers();
   return header.SerializeAsString();
 }

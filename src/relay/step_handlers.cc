@@ -19,6 +19,7 @@ constexpr auto kHandlers = std::to_array<std::pair<Request::OperationCase, std::
     {Request::kSampling, handle_sampling},
 
     {Request::kAnchors, handle_anchors},
+    {Request::kAnchorPoints, handle_anchor_points},
     {Request::kHeader, handle_header},
     {Request::kCoresetTotals, handle_coreset_totals},
     {Request::kParts, handle_parts},

@@ -24,6 +24,7 @@ std::string handle_assign(StepContext& context);
 std::string handle_sampling(StepContext& context);
 
 std::string handle_anchors(StepContext& context);
+std::string handle_anchor_points(StepContext& context);
 std::string handle_header(StepContext& context);
 std::string handle_coreset_totals(StepContext& context);
 std::string handle_parts(StepContext& context);

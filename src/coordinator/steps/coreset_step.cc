@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <array>
 #include <boost/scope/scope_exit.hpp>
 #include <ranges>
 
@@ -27,6 +28,20 @@ RegionKeys make_keys(const std::string& region, const RegionCoresetRequest& requ
   for (const SliceSummary& slice : request.slices) index.add_slice_digests(slice.digest);
   *index.mutable_layout() = request.plan.layout();
   return {region, std::move(index)};
+}
+
+// The anchors are a request of their own, so that they cross the link while the relay trains the row model.
+proto::RegionHeader fetch_header(JobOperation& operation, RegionClient& client, std::size_t log_size) {
+  std::array<proto::RelayRequest, 2> requests;
+  requests[0].mutable_header();
+  requests[1].mutable_anchor_points();
+  std::array<std::string, 2> payloads;
+  run_concurrently(operation.dependencies.runtime, requests.size(), requests.size(), [&](std::size_t index) {
+    operation.run_task([&] { payloads[index] = client.call_relay("coreset", requests[index], log_size); });
+  });
+  auto header = parse_message<proto::RegionHeader>(payloads[0]);
+  *header.mutable_anchors() = parse_message<proto::EncodedAnchors>(payloads[1]);
+  return header;
 }
 
 }  // namespace
@@ -146,9 +161,7 @@ void CoresetTransfer::download_header(std::size_t region, bool is_stored) {
   RegionDownload& download = downloads_[region];
   const std::string& name = download.client.get_region().name();
   if (!download.header) {
-    proto::RelayRequest request;
-    request.mutable_header();
-    auto header = parse_message<proto::RegionHeader>(download.client.call_relay("coreset", request, download.log_size));
+    proto::RegionHeader header = fetch_header(operation_, download.client, download.log_size);
     *header.mutable_initial_centers() = request_.regions[region].initial_centers;
     download.keys = make_keys(name, request_.regions[region], download.header.emplace(header.SerializeAsString()));
   }
