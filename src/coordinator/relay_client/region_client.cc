@@ -363,12 +363,12 @@ void RegionClient::download_ranges(Request& request) {
 }
 
 std::string RegionClient::call_relay(const std::string& step, proto::RelayRequest operation, std::size_t log_size,
-                                     CallPriority priority) {
+                                     CallPriority priority, std::uint32_t sequence_number) {
   Request request{.step = step,
                   .operation = std::move(operation),
                   .log_size = log_size,
                   .priority = priority,
-                  .rank = (std::uint64_t{std::to_underlying(priority)} << 32) + state_.lock()->request_count++,
+                  .rank = (std::uint64_t{std::to_underlying(priority)} << 32) + sequence_number,
                   .payload = {.id = runtime_.generate_identifier()}};
   channel_.open_request(step);
   const boost::scope::scope_exit close_request([&] { channel_.close_request(); });

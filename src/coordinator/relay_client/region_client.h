@@ -19,8 +19,8 @@
 
 namespace coreset {
 
-// Which of the concurrent requests to a region gets the link first. Among equals, the earliest does. A kEagerBulk
-// reply is as large in its first round trip as an interactive one, but does not measure the link.
+// Which of the concurrent requests to a region gets the link first. A kEagerBulk reply is as large in its first round
+// trip as an interactive one, but does not measure the link.
 enum class CallPriority : std::uint8_t { kInteractive, kEagerBulk, kBulk };
 
 // One job's requests to one region: the job's log, transfers in ranges, and retries. Thread-safe.
@@ -37,9 +37,10 @@ class RegionClient {
   void assume_log_delivered();
 
   // Evaluates `operation` on the first `log_size` entries and returns the payload. Requests, entries and
-  // payloads may have any size. Throws as JobRunner's methods do.
+  // payloads may have any size. Among requests of equal `priority`, the lowest `sequence_number` gets the link first.
+  // Throws as JobRunner's methods do.
   [[nodiscard]] std::string call_relay(const std::string& step, proto::RelayRequest operation, std::size_t log_size,
-                                       CallPriority priority = CallPriority::kBulk);
+                                       CallPriority priority = CallPriority::kBulk, std::uint32_t sequence_number = 0);
 
  private:
   struct Request;
@@ -61,7 +62,6 @@ class RegionClient {
   struct State {
     JobLog log;
     std::vector<LogReceiver> relays;
-    std::uint64_t request_count = 0;
     // The site bytes of the latest request, by session, step and operation.
     std::map<std::tuple<std::uint64_t, std::string, proto::RelayRequest::OperationCase>, std::uint64_t> used_site_bytes;
     // Set while the other relays are asked whether they reach the sites that block this one.

@@ -222,6 +222,8 @@ void CoresetTransfer::download_parts(std::span<const PartLocation* const> parts,
   PartFetch fetch{download.client,
                   download.log_size,
                   is_eager ? CallPriority::kEagerBulk : CallPriority::kBulk,
+                  // The header has 0. Batches start concurrently, and the solver needs the earliest ones first.
+                  static_cast<std::uint32_t>(1 + parts.front()->batch_index.value_or(0)),
                   {},
                   [&] -> const PartCodec& { return get_codec(region); }};
   const std::size_t slice_part_count = get_part_count(request_.regions[region].plan.layout());

@@ -12,8 +12,8 @@ std::vector<proto::EncodedPart> fetch_parts(const PartFetch& fetch, const RowCac
   parts_request.mutable_part_numbers()->Assign(fetch.part_numbers.begin(), fetch.part_numbers.end());
   for (const proto::EncodedPart& part : cached.parts) parts_request.add_cached_parts()->set_digest(part.digest());
   const auto call_relay = [&] {
-    auto reply =
-        parse_message<proto::PartsReply>(fetch.client.call_relay("coreset", request, fetch.log_size, fetch.priority));
+    auto reply = parse_message<proto::PartsReply>(
+        fetch.client.call_relay("coreset", request, fetch.log_size, fetch.priority, fetch.sequence_number));
     const bool may_lack_hashes = !cached.parts.empty() && parts_request.cached_parts(0).hashes().empty();
     check_argument(
         reply.parts_size() == parts_request.part_numbers_size() || (reply.parts().empty() && may_lack_hashes),

@@ -13,6 +13,7 @@ struct PartFetch {
   RegionClient& client;
   std::size_t log_size = 0;
   CallPriority priority = CallPriority::kBulk;
+  std::uint32_t sequence_number = 0;        // See RegionClient::call_relay.
   std::vector<std::uint32_t> part_numbers;  // See proto::PartsRequest.
   // Waits for the region's header.
   std::function<const PartCodec&()> get_codec;

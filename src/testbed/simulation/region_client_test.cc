@@ -35,8 +35,11 @@ class RegionClientTest : public testing::Test, protected Transport {
       JobOperation operation(specification, dependencies, ledger, progress);
       RegionClient client(operation, region);
       for (const proto::RelayLogEntry& entry : log_) client.append_entry(entry);
-      run_concurrently(runtime_, request_count_, request_count_,
-                       [&](std::size_t /*index*/) { payload = client.call_relay("count", request_, log_.size()); });
+      run_concurrently(runtime_, request_count_, request_count_, [&](std::size_t index) {
+        const auto sequence_number = static_cast<std::uint32_t>(request_count_ - 1 - index);
+        payload = client.call_relay("count", request_, log_.size(), CallPriority::kBulk, sequence_number);
+        completed_sequence_numbers_.push_back(sequence_number);
+      });
     });
     EXPECT_TRUE(scheduler_.run_tasks(1'000'000));
     task.get();
@@ -70,7 +73,8 @@ class RegionClientTest : public testing::Test, protected Transport {
   Runtime& runtime_ = *process_;
   std::vector<proto::RelayLogEntry> log_;
   proto::RelayRequest request_;
-  std::size_t request_count_ = 1;
+  std::size_t request_count_ = 1;  // They start in descending order of their sequence numbers.
+  std::vector<std::uint32_t> completed_sequence_numbers_;
   std::stop_token call_stop_token_;  // Of the latest call.
   std::uint64_t cross_region_budget_ = 1'000'000;
   std::map<std::string, Milliseconds> latencies_;  // By relay.
@@ -135,6 +139,23 @@ TEST_F(RegionClientTest, CallThatIsOpenAtAReplacedRelayMovesWithTheJob) {
 
   EXPECT_EQ(payload, "second");
   EXPECT_LT(runtime_.get_monotonic_time(), seconds(300));
+}
+
+TEST_F(RegionClientTest, ConcurrentDownloadsCompleteInTheOrderOfTheirSequenceNumbers) {
+  request_count_ = 4;
+  cross_region_budget_ = 1'000'000'000;
+  latencies_["first"] = Milliseconds(150);
+  const std::string payload(8 << 20, 'x');
+  const proto::RelayReply complete_reply = make_payload(payload);
+  call_region([&](const std::string& /*relay*/, const proto::RelayCall& call) {
+    proto::RelayReply reply = make_reply();
+    reply.set_payload_size_bytes(complete_reply.payload_size_bytes());
+    reply.set_payload_checksum(complete_reply.payload_checksum());
+    reply.set_payload(payload.substr(call.read().offset(), call.read().size_bytes()));
+    return reply;
+  });
+
+  EXPECT_THAT(completed_sequence_numbers_, testing::ElementsAre(0, 1, 2, 3));
 }
 
 TEST_F(RegionClientTest, ProbeOfAnotherRelayCancelsNoCall) {
