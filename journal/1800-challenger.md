@@ -84,5 +84,6 @@ A job whose search takes up to about 2 CPU seconds now always solves from scratc
   against at most 0.16% on `nightly`. A search from scratch on the summary shows the same gains for 2 to 4 times the CPU. Worst cost: 1.006 at k = 512, where every night solves from scratch.
 - **Segments.** The whole solver on blocks of 32 clusters gains 0.2 to 0.6% on the newest quarter of the coreset, 1.4% on the newest half, and 0.1% on all of it (night 6 to 8 of 12).
   Annealing the warm centers gains half as much. Blocks of a center's nearest neighbors cut equidistant segments to pieces and found nothing, so blocks grow by single linkage.
-  The search needs over 100 rows per center, and is skipped above k·(d + 96) = 312,500, such as k = 887 at d = 256. Larger jobs can still miss such structure.
+  With the usual margin of 0.5%, k = 1,024 reached 1.017 while the blocks showed 0.45%: on unchanged rows they lose 0.4% by overfit. With 0.2% and two standard errors, the worst
+  costs are 1.008 at k = 512 and 1.009 at k = 1,024, on one seed. The search needs over 100 rows per center, and is skipped above k·(d + 96) = 312,500, such as k = 887 at d = 256. Larger jobs can still miss such structure.
 - **A relocation on unchanged rows** at k = 1,000 and d = 2 came from a removal's loss that was estimated on 17 rows per sample. Losses now count with one standard error more.

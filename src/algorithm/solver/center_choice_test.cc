@@ -152,7 +152,8 @@ TEST(ShortSearchTest, CentersOfOlderOutliersAreNoReasonToSolveFromScratch) {
 
 TEST(OutlierSearchTest, FindsBetterGroupsOfOutliers) {
   const SolverOptions options{.k = 64};
-  const TestPopulation population(80, 48, 0.5, 0, 0, 1);
+  // Each topic gets a center, so only the outliers offer a gain.
+  const TestPopulation population(16, 48, 0.5, 0, 0, 1);
   WeightedPoints rows = population.draw_rows(32'000, 1);
   constexpr std::size_t kOutlierCount = 96;
   for (float& value : std::span(rows.points.get_row(0).data(), kOutlierCount * 48)) value *= 20;

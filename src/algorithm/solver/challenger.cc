@@ -38,8 +38,10 @@ constexpr double kBlockEndAge = 0.5;
 constexpr std::size_t kMinBlockRowsPerCenter = 128;
 constexpr std::size_t kMaxBlockRowsPerCenter = 384;
 constexpr std::size_t kBlockSampleWork = 40'000'000;
-// The blocks have few validation rows, so their gain must exceed this many standard errors.
-constexpr double kMinErrorMultiple = 2.5;
+// A block's solution overfits its rows by about 0.4% more than the warm centers, so this gain suffices,
+constexpr double kMinBlockGain = 0.002;
+// if it exceeds this many standard errors.
+constexpr double kMinErrorMultiple = 2;
 
 // An outlier is a certain row with this fraction of the mean cluster cost.
 constexpr double kMinOutlierCost = 0.05;
@@ -166,7 +168,7 @@ bool does_block_search_win(CoresetSampler& sampler, const SolverOptions& options
     cold_cost.add_part(cold);
   }
   const CostComparison comparison = compare_costs(warm_cost, cold_cost);
-  return comparison.is_rival_better() && comparison.gain > kMinErrorMultiple * comparison.standard_error;
+  return comparison.gain > std::max(kMinBlockGain, kMinErrorMultiple * comparison.standard_error);
 }
 
 // Perturbs the centers on the outliers and one mean for the other rows of each cluster. Better groups of outliers take
