@@ -151,8 +151,10 @@ With later fixes of the catalog, segment IDs and partition bounds.
 | [1700](1700-copies-that-differ-only-before-rounding.md) | Copies that differ only before rounding |
 | [1701](1701-commits-per-ingest.md) | Commits per ingest |
 | [1720](1720-slices-and-inherited-plans.md) | Slices, pilot anchors and inherited plans |
+| [1721](1721-first-night-transfer.md) | The first night's transfer |
 | [1740](1740-encoded-reservoir.md) | The encoded reservoir |
 | [1741](1741-exact-incremental-labels.md) | Exact incremental labels |
+| [1742](1742-profile-of-an-ordinary-night.md) | Profile of an ordinary night |
 | [1760](1760-parts-per-slice.md) | Parts per slice, shared between jobs |
 | [1780](1780-jobs-share-blobs.md) | Jobs share blobs |
 | [1781](1781-lineage-and-retention.md) | Which jobs inherit, and what relays keep |

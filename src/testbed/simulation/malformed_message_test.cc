@@ -20,7 +20,7 @@ void mutate_message(std::string& bytes, RandomStream& random) {
 // TLS protects messages in transit, so only a faulty node sends a damaged one. Damage that leaves a message valid
 // cannot be detected; any other must end the job with an error, and no node may crash, hang or be left unusable.
 TEST(MalformedMessageTest, JobWithOneDamagedMessageEndsAndLeavesTheClusterUsable) {
-  const std::vector<std::string> operations{"pin",    "measure", "seed", "count", "coded_rows",
+  const std::vector<std::string> operations{"pin",    "measure", "seed",  "count", "coded_rows",
                                             "sample", "anchors", "parts", "refine"};
   run_cluster(make_workload(2), [&](Scheduler& scheduler, SimulatedCluster& cluster) {
     const std::string expected_digest = run_job(scheduler, cluster).result().digest();
