@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
+from urllib.parse import quote
 
 import numpy as np
 
@@ -20,6 +21,7 @@ from history.labels import Labels, try_export_labels
 from history.local_cluster import LocalCluster
 from history.model import Job, Model
 from history.operations import Json, Violation
+from history.programs import try_command
 from history.purge_rules import check_erasure, find_sampled_batches
 from history.rules import DETERMINISTIC_REPORT_KEYS
 from history.workload import DATASETS, Batch, Workload
@@ -60,7 +62,7 @@ class ReferenceCluster:
                 request["site_timeout_seconds"] = self._workload.site_timeout_seconds
             path = f"/v1/jobs/{self.job_ids[job.source_job_id]}/{job.kind}"
         else:
-            request, path = self._load_job_input(job.parameters, batches), "/v1/jobs"
+            request, path = self._load_job_input(job, batches), "/v1/jobs"
             if start_job_id := job.get_results()[0]["report"]["start_job_id"]:
                 request["warm_start_job_id"] = self.job_ids[start_job_id]
         status = self._api.run_job(path, request)
@@ -97,13 +99,15 @@ class ReferenceCluster:
             raise RuntimeError(f"the reference export of job_id={job_id} at site={site} failed: {result}")
         return labels
 
-    def _load_job_input(self, parameters: Json, batches: SiteBatches) -> Json:
+    def _load_job_input(self, job: Job, batches: SiteBatches) -> Json:
         """Returns the body of the submit request."""
+        parameters, versions = job.parameters, job.get_results()[0]["report"]["versions"]
+        names = {version["site"]: [item["name"] for item in version["partitions"] or ()] for version in versions}
         # An ingest cannot empty a site, so each set of empty sites has its own dataset.
         dataset = " ".join([parameters["dataset"], *(site for site in batches if not batches[site])])
         self._contents.setdefault(dataset, {})
         with ThreadPoolExecutor(4) as executor:
-            list(executor.map(partial(self._load_site, dataset), batches.keys(), batches.values()))
+            list(executor.map(partial(self._load_site, dataset, names), batches.keys(), batches.values()))
         return parameters | {
             "dataset": dataset,
             "allow_empty_sites": not all(batches.values()),
@@ -112,7 +116,7 @@ class ReferenceCluster:
             "excluded_sites": [site for site in self._workload.sites if site not in batches],
         }
 
-    def _load_site(self, dataset: str, site: str, batches: tuple[Batch, ...]) -> None:
+    def _load_site(self, dataset: str, names: dict[str, list[str]], site: str, batches: tuple[Batch, ...]) -> None:
         stored = self._contents[dataset].get(site, ())
         if self._workload.has_nights:
             for batch in set(batches) - set(stored):
@@ -122,7 +126,26 @@ class ReferenceCluster:
         first_index = len(stored) if batches[: len(stored)] == stored else 0
         for index, batch in enumerate(batches[first_index:], first_index):
             self._ingest_batch(dataset, batch, *(["--replace"] if index == 0 else []))
+            if len(names[site]) == len(batches):
+                self._advance_name(dataset, batch, names[site][index])
         self._contents[dataset][site] = batches
+
+    def _advance_name(self, dataset: str, batch: Batch, expected_name: str) -> None:
+        """Appends `batch` again, and drops its previous copy, until it has the name that it had in the history.
+
+        A row's identity includes that name, whose number also counts the history's appends that no job has read.
+        """
+        while True:
+            sites = self._api.call("GET", f"/v1/datasets/{quote(dataset)}/partitions").parse_json()["sites"]
+            partitions = next(site["partitions"] for site in sites if site["site"] == batch.site)
+            name = max(partition["name"] for partition in partitions)
+            if name >= expected_name:
+                return
+            self._ingest_batch(dataset, batch)
+            options = ("--config", self._config_path, "--site", batch.site, "--dataset", dataset)
+            result = try_command("drop-partition", name, *options, "--key", uuid.uuid4().hex)
+            if result["exit_status"] != 0:
+                raise RuntimeError(f"the reference drop of partition={name} at site={batch.site} failed: {result}")
 
     def _ingest_batch(self, dataset: str, batch: Batch, *options: str) -> None:
         # Without a new key, a return to earlier contents counts as a late retry.
