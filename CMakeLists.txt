@@ -40,7 +40,8 @@ include(cmake/add_coreset_library.cmake)
 
 # Each directory depends only on those before it.
 include(cmake/generate_protobuf.cmake)
-foreach(directory base kernels codec sample_index features algorithm formats model catalog storage job_store rpc migration site relay coordinator testbed cli)
+foreach(directory base kernels codec sample_index features catalog algorithm formats model storage job_store rpc
+                  api migration site relay coordinator local_cluster synthetic cli simulation)
   add_subdirectory(src/${directory})
 endforeach()
 add_subdirectory(bench/native)

@@ -2,11 +2,10 @@
 ENVIRONMENT_DIRECTORY ?= $(CURDIR)/.env
 BUILD_DIRECTORY ?= build
 CONDA ?= $(firstword $(foreach name,micromamba mamba conda,$(shell command -v $(name))))
-ENVIRONMENT_STAMP := $(ENVIRONMENT_DIRECTORY)/environment.yml
+ICEBERG_ENVIRONMENT_DIRECTORY ?= $(CURDIR)/.env-iceberg
 export PATH := $(ENVIRONMENT_DIRECTORY)/bin:$(PATH)
-export CCACHE_BASEDIR := $(CURDIR)
 
-.PHONY: build build-tests configure demo environment format golden-digests lint package stage-wheel test test-asan test-sanitizers test-tsan wheel
+.PHONY: build build-tests configure demo environment format golden-digests lint package stage-wheel test test-asan test-iceberg test-sanitizers test-tsan wheel
 
 # Tests and benchmarks run the programs of this build.
 export CORESET_BINARY_DIRECTORY := $(abspath $(BUILD_DIRECTORY))/bin
@@ -23,6 +22,12 @@ build-tests: configure
 test: build-tests
 	ctest --test-dir $(BUILD_DIRECTORY) --parallel $(CORE_COUNT) --output-on-failure
 	python -m pytest --numprocesses $(TEST_WORKER_COUNT) --dist worksteal $(PYTEST_FLAGS)
+	$(MAKE) test-iceberg
+
+# tests/conftest.py needs the main environment's packages.
+test-iceberg: build
+	$(call update_environment,tests/iceberg/environment.yml,$(ICEBERG_ENVIRONMENT_DIRECTORY))
+	$(ICEBERG_ENVIRONMENT_DIRECTORY)/bin/python -m pytest --noconftest -p object_store_fixtures tests/iceberg
 
 golden-digests: build
 	PYTHONPATH=bench:python python tests/golden/golden_jobs.py
@@ -73,9 +78,14 @@ $(BUILD_DIRECTORY)/build.ninja: | environment
 	  -DCMAKE_CXX_COMPILER_LAUNCHER=$(ENVIRONMENT_DIRECTORY)/bin/ccache $(CMAKE_FLAGS)
 
 environment:
-	@cmp -s environment.yml $(ENVIRONMENT_STAMP) || { \
-	  test -n "$(CONDA)" || { echo "micromamba, mamba or conda must be on PATH" >&2; exit 1; }; \
-	  if [ -d $(ENVIRONMENT_DIRECTORY)/conda-meta ]; then action=update; else action="create --yes"; fi; \
-	  CONDA_ALWAYS_YES=true MAMBA_ALWAYS_YES=true $(CONDA) env $$action --quiet \
-	    --prefix "$$(realpath -m $(ENVIRONMENT_DIRECTORY))" --file environment.yml && \
-	  cp environment.yml $(ENVIRONMENT_STAMP); }
+	$(call update_environment,environment.yml,$(ENVIRONMENT_DIRECTORY))
+
+# Creates the conda environment of the file $(1) in the directory $(2), or updates it if that file has changed.
+define update_environment
+@cmp -s $(1) $(2)/environment.yml || { \
+  test -n "$(CONDA)" || { echo "micromamba, mamba or conda must be on PATH" >&2; exit 1; }; \
+  if [ -d $(2)/conda-meta ]; then action=update; else action="create --yes"; fi; \
+  CONDA_ALWAYS_YES=true MAMBA_ALWAYS_YES=true $(CONDA) env $$action --quiet \
+    --prefix "$$(realpath -m $(2))" --file $(1) && \
+  cp $(1) $(2)/environment.yml; }
+endef

@@ -44,6 +44,7 @@ dependencies:
   - polars=1.44
   - python-duckdb=1.5
   - deltalake=1.5
+  - seaweedfs=4.18
   - pytest=9.1
   - pytest-xdist=3.8
   - pytest-timeout=2.4

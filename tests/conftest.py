@@ -4,8 +4,10 @@ import pytest
 
 import harness  # noqa: F401 (selects the BLAS kernels before NumPy loads)
 
-pytest.register_assert_rewrite("paused_command", "replicated_site", "restorable_deployment")
-pytest_plugins = ["failure_reporting", "cluster_fixtures"]
+pytest.register_assert_rewrite(
+    "command_cluster", "numpy_reference", "paused_command", "replicated_site", "restorable_deployment"
+)
+pytest_plugins = ["failure_reporting", "cluster_fixtures", "object_store_fixtures"]
 
 # Workers of pytest-xdist share the cores.
 if worker_count := int(os.environ.get("PYTEST_XDIST_WORKER_COUNT", 0)):

@@ -9,7 +9,7 @@ from harness.product import run_command, run_job
 
 ROW_COUNT = 4_000_000
 DEFAULTS = {"sites": 32, "k": 100, "dimension": 256, "epsilon": 0.05}
-VARIATIONS = {"sites": (8, 128, 512), "k": (25, 400, 1600), "dimension": (16, 64, 1024), "epsilon": (0.02, 0.1, 0.2)}
+VARIATIONS = {"sites": (512,), "k": (400, 1600), "dimension": (16, 1024), "epsilon": (0.02, 0.1)}
 
 
 def measure_bytes(parameters: dict[str, Any]) -> str:

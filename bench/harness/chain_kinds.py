@@ -6,12 +6,12 @@ The first night's window ends with day 0, and a change starts on day 1.
 import math
 from collections.abc import Callable
 from dataclasses import dataclass, field, replace
-from functools import cached_property
+from functools import cached_property, partial
 from typing import Any
 
 import numpy as np
 
-from harness.arrays import FloatArray
+from harness.arrays import FloatArray, IndexArray
 from harness.datasets import Random, compute_zipf_shares, load_image_patches
 from harness.field_kinds import draw_directions, draw_noise
 
@@ -78,6 +78,33 @@ def draw_weak_topics(population: Population, day: Day) -> FloatArray:
     topics = population.means[day.random.integers(population.k, size=day.row_count)]
     noise = population.draw_normal(day)
     return math.sqrt(1 + variance * (1 - day.phase)) * noise + math.sqrt(variance * day.phase) * topics
+
+
+def _draw_segments(population: Population, day: Day, centers_per_segment: int) -> tuple[IndexArray, FloatArray]:
+    """Returns each row's segment, and its mean. The segments are separated."""
+    segments = day.random.integers(max(1, population.k // centers_per_segment), size=day.row_count)
+    return segments, 6 * population.means[segments]
+
+
+def draw_segment_topics(population: Population, day: Day) -> FloatArray:
+    """Weak topics arise in each segment. Over all segments, they barely change the covariance."""
+    topic_count = min(256, population.k)
+    segments, means = _draw_segments(population, day, topic_count)
+    variance = day.phase * (2 * math.log(topic_count) + population.dimension / 100) / population.dimension
+    topics = population.velocities[segments * topic_count + day.random.integers(topic_count, size=day.row_count)]
+    return np.asarray(means + math.sqrt(1 - variance) * population.draw_normal(day) + math.sqrt(variance) * topics)
+
+
+def draw_binary_columns(population: Population, day: Day, segment_share: float = 1) -> FloatArray:
+    """In segments with 8 centers, 3 of the first 16 columns turn from normal to ±1, which changes no moment below the
+    fourth. Any further columns vary little."""
+    segments, means = _draw_segments(population, day, 8)
+    residuals = population.draw_normal(day)
+    residuals[:, 16:] *= 0.05
+    rows = np.flatnonzero((segments < segment_share * population.k / 8) & (day.random.random(len(means)) < day.phase))
+    for offset in range(3):
+        residuals[rows, (segments[rows] + offset) % 16] = day.random.choice([-1, 1], len(rows))
+    return means + residuals
 
 
 def draw_varying_columns(population: Population, day: Day) -> FloatArray:
@@ -151,6 +178,9 @@ class ChainKind:
 
 _CHANGES = {
     "weak_topics": ChainKind(draw_weak_topics, k=70, dimension=256),
+    "segment_topics": ChainKind(draw_segment_topics, k=2048, dimension=48),
+    "binary_columns": ChainKind(draw_binary_columns, k=4096, dimension=16),
+    "some_binary_columns": ChainKind(partial(draw_binary_columns, segment_share=0.5), k=4096, dimension=16),
     "varying_columns": ChainKind(draw_varying_columns, k=100, dimension=32),
     "overtaking_field": ChainKind(draw_overtaking_field, k=48, dimension=96),
     "hidden_field": ChainKind(draw_hidden_field, k=48, dimension=96),

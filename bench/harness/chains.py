@@ -20,15 +20,14 @@ from harness.commands import start_cluster
 from harness.evaluation import ATTACK_STEP_COUNT, BASELINE_RUN_COUNT, MAX_COST_RATIO, check_output, evaluate_output
 from harness.night_report import format_table
 from harness.night_runner import NightRunner
-from harness.nights import read_partitions
 from harness.product import DEFAULT_EPSILON, JobOutput
 from harness.windows import WINDOW_DAY_COUNT
 from harness.workload import REFERENCE_ROW_COUNT
 
 MAX_CHANGED_SHARE = 0.005
-# Above this k, the baseline on all rows takes hours. A cold job on the same rows replaces it, on every seventh night.
+# Above this k, the baseline on all rows takes hours. A cold job on the same rows replaces it, on some nights.
 MAX_BASELINE_K = 200
-COLD_JOB_INTERVAL = 7
+_UNCACHED_FIELDS = ("night_count", "cold_job_interval")
 
 
 @dataclass(frozen=True)
@@ -40,6 +39,7 @@ class Chain:
     night_count: int = 42  # After the first night.
     window_day_count: int = WINDOW_DAY_COUNT
     seed: int = 0
+    cold_job_interval: int = 7  # In nights.
 
 
 @dataclass(frozen=True)
@@ -58,9 +58,10 @@ def make_chain(name: str, k: int | None = None, dimension: int | None = None, **
     return Chain(name, k, dimension or CHAIN_KINDS[name].dimension, **({"day_row_count": day_row_count} | options))
 
 
-def _transform_rows(rows: FloatArray, window_rows: FloatArray, job_options: dict[str, Any]) -> FloatArray:
-    """Returns `rows` in the units of a job on `window_rows`."""
+def _transform_rows(rows: FloatArray, day_rows: list[FloatArray], job_options: dict[str, Any]) -> FloatArray:
+    """Returns `rows` in the units of a job on `day_rows`."""
     if job_options.get("standardize"):
+        window_rows = np.concatenate(day_rows)
         rows = (rows - window_rows.mean(axis=0, dtype=np.float64)) / window_rows.std(axis=0, dtype=np.float64)
     if job_options.get("metric") == "cosine":
         rows = rows / np.linalg.norm(rows, axis=1, keepdims=True)
@@ -105,27 +106,26 @@ def run_chain(
         (directory / "layout" / site).mkdir(parents=True)
     runner = NightRunner(directory / "cluster", {"k": chain.k, "seed": chain.seed} | kind.job_options)
     is_cosine = kind.job_options.get("metric") == "cosine"
-    cache_name = "-".join(str(value) for key, value in asdict(chain).items() if key != "night_count")
+    cache_name = "-".join(str(value) for key, value in asdict(chain).items() if key not in _UNCACHED_FIELDS)
     previous = None
     with start_cluster(runner.cluster_directory, layout=directory / "layout", **cluster_options):
         for night in range(chain.night_count + 1):
             partitions, excluded_site = windows.write_night(night), windows.get_excluded_site(night)
             output = runner.run_night(partitions, previous, exclude_site=excluded_site)
-            source_rows = read_partitions({site: paths for site, paths in partitions.items() if site != excluded_site})
-            violations = check_output(output, len(source_rows), chain.k)
+            read_sites = {site: paths for site, paths in partitions.items() if site != excluded_site}
+            day_rows = [np.load(path / "rows.npy", mmap_mode="r") for paths in read_sites.values() for path in paths]
+            violations = check_output(output, sum(map(len, day_rows)), chain.k)
             cost_ratio = max_error = None
             if chain.k <= MAX_BASELINE_K:
-                rows = _transform_rows(source_rows, source_rows, kind.job_options)
+                rows = _transform_rows(np.concatenate(day_rows), day_rows, kind.job_options)
                 cache_path = cache_directory and cache_directory / cache_name / str(night)
                 cost = _compute_cost(rows, output.centers, is_cosine)
                 cost_ratio = cost / _compute_baseline_cost(chain, rows, is_cosine, cache_path)
                 if night == chain.night_count:
                     max_error = evaluate_output(rows, output, chain.k, chain.seed, attack_step_count).max_error
             else:
-                rows = _transform_rows(
-                    windows.draw_other_rows(night, REFERENCE_ROW_COUNT), source_rows, kind.job_options
-                )
-                if night > 0 and night % COLD_JOB_INTERVAL == 0:
+                rows = _transform_rows(windows.draw_other_rows(night, REFERENCE_ROW_COUNT), day_rows, kind.job_options)
+                if night > 0 and night % chain.cold_job_interval == 0:
                     cold = runner.run_job(exclude_site=excluded_site, seed=chain.seed + 1)
                     cost, cold_cost = (_compute_cost(rows, job.centers, is_cosine) for job in (output, cold))
                     cost_ratio = cost / cold_cost
@@ -168,6 +168,7 @@ def _summarize_chain(chain: Chain, nights: list[NightResult]) -> dict[str, str]:
         "Last error": "" if nights[-1].max_error is None else f"{nights[-1].max_error:.4f}",
         "Changed labels": f"{np.mean([night.changed_share or 0 for night in nights[1:]]):.2%}",
         "New plans": str(sum(not (report.get("plan") or {}).get("is_inherited") for report in reports[1:])),
+        "From scratch": str(sum(bool(report["solver"].get("is_cold_solved")) for report in reports[1:])),
         "Job, s": describe_values([report["job_seconds"] for report in reports]),
         "CPU s": describe_values([report["cpu_seconds"] for report in reports]),
         "Between regions, MB": describe_values([report["bytes"]["cross_region"] / 1e6 for report in reports]),
@@ -181,6 +182,8 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--dimension", type=int, help="default: the chain's own")
     parser.add_argument("--day-rows", type=int, help="default: 250 per center")
     parser.add_argument("--nights", type=int, default=Chain.night_count, help="those after the first night")
+    parser.add_argument("--window-days", type=int, default=WINDOW_DAY_COUNT, help="default: %(default)s")
+    parser.add_argument("--cold-interval", type=int, default=Chain.cold_job_interval, help="in nights, above k = 200")
     parser.add_argument("--seed", type=int, default=0, help="of the data and the jobs")
     parser.add_argument("--steps", type=int, default=ATTACK_STEP_COUNT, help="of the attack on the last coreset")
     parser.add_argument("--cache-directory", type=Path, help="keeps the baselines' costs for later runs")
@@ -196,6 +199,7 @@ def parse_arguments() -> argparse.Namespace:
 def main() -> None:
     arguments = parse_arguments()
     sizes = {"day_row_count": arguments.day_rows} if arguments.day_rows else {}
+    sizes |= {"window_day_count": arguments.window_days, "cold_job_interval": arguments.cold_interval}
     cluster_options = {key: vars(arguments)[key] for key in ("threads", "link_mbit", "link_rtt_ms")}
     table_rows, violations = [], []
     for name in arguments.names or CHAIN_KINDS:

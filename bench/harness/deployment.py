@@ -17,10 +17,11 @@ from pathlib import Path
 
 from harness.commands import BINARY_DIRECTORY, run_command
 from harness.deployment_plan import RELAY_PORTS, SITE_PORTS, Node, Plan, assign_stores, write_plan
+from harness.host_timeline import RequestLogReader, read_host_counters
 from harness.process_usage import read_process_usage, read_received_bytes
 from harness.windows import Window, generate_window, ingest_window
 
-SAMPLE_INTERVAL_SECONDS = 0.1
+SAMPLE_INTERVAL_SECONDS = 0.05
 SAMPLES_PER_RECORD = 5
 
 
@@ -55,7 +56,7 @@ class Host:
 
 
 def plan_deployment(arguments: argparse.Namespace) -> None:
-    options = {name: getattr(arguments, name) for name in ("workload", "rows", "k", "sites", "seed")}
+    options = {name: getattr(arguments, name) for name in ("workload", "rows", "k", "sites", "region_shares", "seed")}
     plan = write_plan(arguments.directory, arguments.hosts.read_text(), arguments.max_host_sites, options)
     row_counts: Counter[str] = Counter()
     for node in plan.list_nodes("site"):
@@ -79,6 +80,7 @@ def configure_host(directory: Path, plan_directory: Path, host_name: str, store_
 def start_nodes(host: Host) -> None:
     """Starts the nodes that are not running."""
     stopped_nodes = [node for node in host.nodes if not host.find_process(node)]
+    environment = os.environ | {"SPDLOG_LEVEL": "debug"}  # For the requests in the output of `monitor`.
     for node in stopped_nodes:
         command = [
             str(BINARY_DIRECTORY / "coresetd"),
@@ -89,7 +91,7 @@ def start_nodes(host: Host) -> None:
             node.name,
         ]
         with (host.directory / f"{node.file_name}.log").open("a") as log:
-            process = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+            process = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, env=environment)
         (host.directory / f"{node.file_name}.pid").write_text(f"{process.pid}\n")
     print(f"started {len(stopped_nodes)} of {len(host.nodes)} nodes")
 
@@ -130,14 +132,16 @@ def submit_night(host: Host, name: str, window: Window, previous_name: str | Non
 
 
 def monitor_nodes(host: Host) -> None:
-    """Prints a JSON line whenever a counter has changed, until a signal ends the process."""
+    """Prints JSON lines until a signal ends the process."""
     socket_bytes: dict[tuple[str, str], int] = {}
-    last_record: object = None
+    log_readers = [RequestLogReader(host.directory / f"{node.file_name}.log") for node in host.nodes]
     while True:
         usages: dict[str, tuple[float, int]] = {}
         process_ids = {node.name: host.find_process(node) for node in host.nodes}
+        counters = []
         for _ in range(SAMPLES_PER_RECORD):
             time.sleep(SAMPLE_INTERVAL_SECONDS)
+            counters.append(read_host_counters(list(filter(None, process_ids.values()))))
             for name, process_id in process_ids.items():
                 if process_id and (usage := read_process_usage(process_id)):
                     usages[name] = (usage.cpu_seconds, max(usage.anonymous_bytes, usages.get(name, (0, 0))[1]))
@@ -146,10 +150,16 @@ def monitor_nodes(host: Host) -> None:
         for addresses, size_bytes in socket_bytes.items():
             port = min(int(address.rpartition(":")[2]) for address in addresses)
             received_bytes[f"relay-{RELAY_PORTS.index(port)}" if port in RELAY_PORTS else "sites"] += size_bytes
-        record = {"usages": usages, "received_bytes": received_bytes}
-        if record != last_record:
-            print(json.dumps({"unix_seconds": round(time.time(), 2), **record}, separators=(",", ":")), flush=True)
-        last_record = record
+        record = {
+            "host": host.nodes[0].host,
+            "core_count": os.cpu_count(),
+            "unix_seconds": round(time.time(), 2),
+            "usages": usages,
+            "received_bytes": received_bytes,
+            "counters": counters,
+            "requests": [request for reader in log_readers for request in reader.read_new_requests()],
+        }
+        print(json.dumps(record, separators=(",", ":")), flush=True)
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -167,9 +177,12 @@ def parse_arguments() -> argparse.Namespace:
     plan.add_argument("--seed", type=int, default=1, help="of the data and the jobs")
     for option in ("--rows", "--k", "--sites"):
         plan.add_argument(option, type=int, help="overrides the workload's")
+    plan.add_argument("--region-shares", help="overrides the workload's")
     configure.add_argument("--plan", type=Path, required=True, help="the directory of `plan`")
     configure.add_argument("--host", required=True, help="its name in the plan; any other name makes a client")
-    configure.add_argument("--stores", nargs="+", metavar="DIRECTORY:CAPACITY", help="the first has the job store")
+    configure.add_argument(
+        "--stores", nargs="+", metavar="DIRECTORY:CAPACITY", help="the first has the job store and relays"
+    )
     for name in ("ingest", "submit"):
         commands[name].add_argument("--first-day", type=int, default=0, help="of the window of 28 days")
         commands[name].add_argument("--revision", type=int, default=0, help="1 changes a tenth of every file's rows")

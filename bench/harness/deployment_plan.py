@@ -45,8 +45,10 @@ class Plan:
 
         def format_entry(node: Node) -> str:
             entry = f'name = "{node.name}", address = "{node.host}:{node.port}"'
+            if node.role != "coordinator":
+                entry += f', directory = "{stores.get(node.name, node.file_name)}"'
             if node.role == "site":
-                entry += f', directory = "{stores.get(node.name, node.file_name)}", thread_count = 1'
+                entry += ", thread_count = 1"
             return f"{{ {entry} }}"
 
         coordinator = self.nodes[0]
@@ -92,7 +94,7 @@ def assign_sites(row_counts: dict[str, int], host_count: int, max_site_count: in
 
 
 def assign_stores(nodes: list[Node], capacities: dict[Path, float]) -> dict[str, Path]:
-    """Fills directories in proportion to their capacities, largest site first. The job store is in the first."""
+    """Fills directories in proportion to their capacities, largest site first. Other nodes use the first."""
     row_counts, stores = dict.fromkeys(capacities, 0), {}
     for node in sorted(nodes, key=lambda node: -node.row_count):
         loads = {path: (row_counts[path] + node.row_count) / capacity for path, capacity in capacities.items()}

@@ -14,9 +14,11 @@ import numpy as np
 from harness.commands import run_command
 from harness.deployment import Host
 from harness.deployment_plan import Node, Plan
+from harness.job_fetch import fetch_output
 from harness.night_report import check_night, format_table
 from harness.nightly import print_steps
-from harness.product import JobOutput, read_output
+from harness.phase_table import HostTimeline, build_phase_table
+from harness.product import JobOutput
 from harness.roofline import Hardware, compute_roofline
 from harness.windows import Window
 from harness.workload import export_reference
@@ -32,8 +34,10 @@ def print_usage(report: dict[str, Any], nodes: list[Node], monitor_paths: list[P
     start_time, end_time = report["submit_unix_ms"] / 1000, report["finish_unix_ms"] / 1000 + SETTLING_SECONDS
     received_bytes: Counter[str] = Counter()
     cpu_seconds, peak_bytes = {}, {}
+    timelines = []
     for path in monitor_paths:
         records = [json.loads(line) for line in path.read_text().splitlines()]
+        timelines.append(HostTimeline.from_records(records, report))
         records = [record for record in records if record["unix_seconds"] < end_time]
         records = records[max(0, sum(record["unix_seconds"] < start_time for record in records) - 1) :]
         received_bytes += Counter(records[-1]["received_bytes"]) - Counter(records[0]["received_bytes"])
@@ -54,16 +58,15 @@ def print_usage(report: dict[str, Any], nodes: list[Node], monitor_paths: list[P
             f"{role}: CPU {max(seconds):.1f} s largest, {mean(seconds):.1f} s mean; "
             f"anonymous memory {max(peak_bytes[name] for name in names) / 2**20:,.0f} MiB"
         )
+    print("", *format_table(build_phase_table(report, nodes, timelines, remote_links, LINK_MBIT)), sep="\n")
 
 
 def fetch_night(host: Host, name: str) -> JobOutput:
     """Keeps the night's report and centers in the state directory."""
     job_id = json.loads(host.get_night_path(name).read_text())["job"]["job_id"]
-    with TemporaryDirectory(dir=host.directory) as directory:
-        run_command("fetch", job_id, config=host.config_path, output_directory=directory)
-        output = read_output(Path(directory))
-        Path(directory, "report.json").replace(host.directory / f"report-{name}.json")
-        Path(directory, "centers.npy").replace(host.directory / f"centers-{job_id}.npy")
+    output = fetch_output(host.config_path, job_id)
+    (host.directory / f"report-{name}.json").write_text(json.dumps(output.report))
+    np.save(host.directory / f"centers-{job_id}.npy", output.centers)
     return output
 
 

@@ -16,7 +16,8 @@ def check_night(
     report = output.report
     violations = check_output(output, reference.row_count, report["parameters"]["k"])
     violations += check_accuracy(output, reference, report["parameters"]["epsilon"])
-    print(f"coreset: {len(output.points):,} rows, weight sum {output.weights.sum():,.3f}, digest {report['digest']}")
+    row_count = report["coreset_row_count"]
+    print(f"coreset: {row_count:,} rows, weight sum {output.weights.sum():,.3f}, digest {report['digest']}")
     for role, seconds in sorted(report.get("role_cpu_seconds", {}).items()):
         print(f"CPU time of role={role}: {seconds:.1f} s")
     sample = reference.measure_costs(output.centers)

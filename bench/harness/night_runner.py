@@ -6,12 +6,12 @@ from concurrent.futures import ThreadPoolExecutor, wait
 from dataclasses import dataclass
 from functools import cached_property
 from pathlib import Path
-from tempfile import TemporaryDirectory
 from typing import Any
 
 from harness.commands import run_command
+from harness.job_fetch import fetch_output
 from harness.process_usage import ProcessUsage, read_process_usage
-from harness.product import JobOutput, read_output
+from harness.product import JobOutput
 from harness.windows import SitePartitions, ingest_window
 
 SAMPLING_INTERVAL_SECONDS = 0.05
@@ -68,9 +68,7 @@ class NightRunner:
                 wait([submission], SAMPLING_INTERVAL_SECONDS)
         job = json.loads(submission.result())
         role_seconds = {role: seconds - start_cpu_seconds[role] for role, seconds in self._wait_until_idle().items()}
-        with TemporaryDirectory(dir=self.cluster_directory.parent) as directory:
-            run_command("fetch", job["job_id"], config=self._config_path, output_directory=directory)
-            output = read_output(Path(directory))
+        output = fetch_output(self._config_path, job["job_id"])
         output.report.update(
             peak_memory_bytes=peak_bytes, role_cpu_seconds=role_seconds, cpu_seconds=sum(role_seconds.values())
         )

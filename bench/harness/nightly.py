@@ -14,10 +14,11 @@ from harness.native import find_nearest
 from harness.node_fault import ROLES, STEPS, NodeCrash, run_job_with_crash
 from harness.product import DEFAULT_EPSILON, JobOutput, run_job
 from harness.roofline import Hardware, compute_roofline
-from harness.workload import EQUAL_SHARES, SITE_COUNT, K, ReferenceSample, Workload, export_reference
+from harness.workload import ReferenceSample, Workload, export_reference
 
 EMULATOR_TOLERANCE = 0.001
 # Caps on entries of report.json at k = 5,000, 800 sites, equal region shares and the default epsilon.
+K, SITE_COUNT, EQUAL_SHARES = 5_000, 800, "25,25,25,25"
 SEEDING_CAPS = {("seeding", "round_count"): 40, ("seeding", "site_request_count"): 10_000}
 BYTE_CAP_KEYS = (("bytes", "cross_region"), ("bytes", "total"), ("budget", "cross_region"), ("budget", "total"))
 BYTE_CAPS = {"nightly": (180e6, 3e9, 900e6, 5e9), "embeddings": (270e6, 3e9, 900e6, 5e9)}
@@ -54,7 +55,7 @@ def check_traffic(report: dict[str, Any], workload: Workload, epsilon: float, ha
             violations.append(f"bytes.{key}={actual}, expected emulator.{key}={expected} within 0.1%")
     print("seeding: {round_count} rounds, {site_request_count:,} site requests".format(**report["seeding"]))
 
-    if (workload.k, workload.site_count) == (K, SITE_COUNT) and epsilon >= DEFAULT_EPSILON:
+    if (workload.k, workload.site_count, workload.dimension) == (K, SITE_COUNT, 256) and epsilon >= DEFAULT_EPSILON:
         caps = SEEDING_CAPS | dict(zip(BYTE_CAP_KEYS, BYTE_CAPS[workload.name], strict=True))
         if workload.region_shares != EQUAL_SHARES:
             del caps["bytes", "cross_region"]

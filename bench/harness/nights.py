@@ -19,7 +19,7 @@ from harness.nightly import print_steps
 from harness.product import DEFAULT_EPSILON
 from harness.roofline import Hardware, compute_roofline
 from harness.windows import WINDOW_DAY_COUNT, SitePartitions, Window, generate_window, list_partitions
-from harness.workload import ReferenceSample, Workload, export_reference
+from harness.workload import MEMORY_LIMITS_MIB, ReferenceSample, Workload, export_reference
 
 NIGHT_KINDS = ("ordinary", "quarter", "rewritten", "upsert", "unchanged")
 DEFAULT_NIGHTS = [*["ordinary"] * 6, "quarter", "upsert", "rewritten"]
@@ -65,6 +65,10 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--input-directory", type=Path, help="files in REGION/SITE/KEY=VALUE/, instead of a workload")
     parser.add_argument("--window-days", type=int, default=WINDOW_DAY_COUNT, help="for --input-directory")
     parser.add_argument("--report-directory", type=Path, help="keeps each night's report")
+    parser.add_argument("--threads", type=int, help="of each node")
+    parser.add_argument(
+        "--no-memory-limits", dest="limits_memory", action="store_false", help="ignores the workload's limits"
+    )
     arguments = parser.parse_args()
     if arguments.nights is None:
         arguments.nights = [kind for kind in DEFAULT_NIGHTS if kind != "upsert" or not arguments.input_directory]
@@ -96,8 +100,9 @@ def main() -> None:
 
         job_options = {"k": workload.k, "epsilon": arguments.epsilon, "seed": workload.seed}
         runner = NightRunner(Path(directory, "cluster"), job_options)
-        link = {"link_mbit": workload.link_mbit, "link_rtt_ms": workload.link_rtt_ms}
-        with start_cluster(runner.cluster_directory, layout=arguments.input_directory or layout_directory, **link):
+        options = {"link_mbit": workload.link_mbit, "link_rtt_ms": workload.link_rtt_ms, "threads": arguments.threads}
+        options |= MEMORY_LIMITS_MIB.get(workload.name, {}) if arguments.limits_memory else {}
+        with start_cluster(runner.cluster_directory, layout=arguments.input_directory or layout_directory, **options):
             for number, (kind, window) in enumerate(list_windows(arguments.nights, arguments.window_days), 1):
                 name = f"{number}-{kind}"
                 print(f"\n== night {name}", flush=True)

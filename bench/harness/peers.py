@@ -222,7 +222,7 @@ def main() -> None:
         default=2,
         help=f"that `lloyd` runs; time and bytes are scaled to {ITERATION_COUNT}",
     )
-    # Off by default: one serial FAISS call per thread measured faster (journal/0061-peers.md). Try it on other hosts.
+    # Off by default: one serial FAISS call per thread measured faster (journal 0061). Try it on other hosts.
     parser.add_argument("--openmp", action="store_true", help="use FAISS's own threading and faiss.Kmeans")
     arguments = parser.parse_args()
     if arguments.ordinary_night and arguments.peer != "uniform-sample":

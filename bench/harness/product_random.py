@@ -34,7 +34,7 @@ def compute_sketch_basis(dimension: int, projection_seed: int) -> FloatArray:
 
 
 def compute_version1_axes(dimension: int) -> FloatArray:
-    """Returns the fixed axes on which src/codec/version1 quantized. `dimension` is a power of two."""
+    """Returns the fixed axes on which src/migration/version1 quantized. `dimension` is a power of two."""
     signs = np.where(_draw_bits([1, dimension], dimension) & np.uint64(1), 1, -1)
     return np.asarray(hadamard(dimension) * signs / dimension**0.5, np.float32)
 

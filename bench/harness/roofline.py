@@ -11,7 +11,7 @@ from typing import Any
 INT8_PRODUCTS_PER_CYCLE = 128 if "avx512_vnni" in Path("/proc/cpuinfo").read_text() else 64
 INT8_PRODUCTS_PER_CORE_SECOND = INT8_PRODUCTS_PER_CYCLE * 3.3e9
 MEMORY_BYTES_PER_CORE_SECOND = 6e9
-# The measured rates of docs/encodings.md, without a covariance.
+# Measured on one Zen 5 core with AVX-512, at d = 256 and without a covariance.
 QUANTIZED_VALUES_PER_CORE_SECOND, CODED_VALUES_PER_CORE_SECOND = 280e6, 380e6
 STORE_BYTES_PER_SECOND = 1e9
 SKETCH_DIMENSION = 16

@@ -1,23 +1,38 @@
-"""Measures the CPU time of the sites during a job, and of ingesting a flat file: bench/site."""
+"""Measures the CPU time of the sites during a job, and of ingesting flat and Parquet files: bench/site."""
 
 import argparse
+import itertools
 import json
 import os
 import resource
 import statistics
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 from pathlib import Path
 from tempfile import TemporaryDirectory
 from typing import Any
 
 import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+from numpy.typing import NDArray
 
 from harness.arrays import get_thread_count
 from harness.commands import run_command, start_cluster
 from harness.workload import Workload
 
 POLL_INTERVAL_SECONDS = 0.1
+
+# 128 MiB of rows, as Spark writes them.
+ROW_GROUP_SIZE = 1 << 17
+# PyArrow's defaults are Snappy and a dictionary, which makes a file of random floats in columns half as large again.
+PARQUET_OPTIONS: dict[str, dict[str, Any]] = {
+    "plain": {"compression": "none", "use_dictionary": False},
+    "snappy": {"compression": "snappy", "use_dictionary": False},
+    "zstd": {"compression": "zstd", "use_dictionary": False},
+    "defaults": {},
+}
 
 
 def read_cpu_seconds(process_id: int) -> float:
@@ -68,27 +83,54 @@ def get_child_cpu_seconds() -> float:
     return usage.ru_utime + usage.ru_stime
 
 
+def write_parquet(rows: NDArray[np.float32], path: Path, layout: str, encoding: str) -> None:
+    with ExitStack() as stack:
+        writer = None
+        for first_row in range(0, len(rows), ROW_GROUP_SIZE):
+            group = np.array(rows[first_row : first_row + ROW_GROUP_SIZE], order="C" if layout == "list" else "F")
+            columns = {"id": np.arange(first_row, first_row + len(group))}
+            if layout == "list":
+                columns["embedding"] = pa.FixedSizeListArray.from_arrays(group.ravel(), group.shape[1])
+            else:
+                columns |= {f"f{index}": column for index, column in enumerate(group.T)}
+            table = pa.table(columns)
+            writer = writer or stack.enter_context(pq.ParquetWriter(path, table.schema, **PARQUET_OPTIONS[encoding]))
+            writer.write_table(table)
+
+
 def measure_ingest(row_count: int, directory: Path, repeat_count: int) -> dict[str, float]:
-    """Returns the median GB per CPU second of `coreset ingest` on one core and a cached .npy file, by storage mode."""
+    """Returns the median GB of float32 rows per CPU second of `coreset ingest`, on one core and a cached file."""
     input_directory = directory / "flat"
     run_command(
         "generate", workload="nightly", rows=row_count, sites=1, region_shares=1, output_directory=input_directory
     )
-    path = next(input_directory.glob("*/*/rows.npy"))
-    rates: dict[str, list[float]] = {"registered": [], "copied": []}
-    with start_cluster(directory / "ingest-cluster", sites=1) as cluster:
-        site = next(node["name"] for node in cluster["nodes"] if node["role"] == "site")
-        cores = os.sched_getaffinity(0)
-        os.sched_setaffinity(0, {max(cores)})
-        for repeat in range(repeat_count):
-            for mode, mode_rates in rates.items():
+    flat_path, parquet_path = next(input_directory.glob("*/*/rows.npy")), directory / "rows.parquet"
+    rows = np.load(flat_path, mmap_mode="r")
+    rates: dict[str, float] = {}
+
+    def measure_rate(name: str, path: Path, **options: Any) -> None:
+        seconds = []
+        for _ in range(repeat_count):
+            with (
+                TemporaryDirectory(dir=directory) as cluster_directory,
+                start_cluster(Path(cluster_directory), sites=1) as cluster,
+            ):
+                site = next(node["name"] for node in cluster["nodes"] if node["role"] == "site")
+                cores = os.sched_getaffinity(0)
+                os.sched_setaffinity(0, {max(cores)})
                 start_seconds = get_child_cpu_seconds()
-                options: dict[str, Any] = {"dataset": f"{mode}-{repeat}", "register": mode == "registered" or None}
                 run_command("ingest", path, config=cluster["config"], site=site, **options)
-                mode_rates.append(path.stat().st_size / 1e9 / (get_child_cpu_seconds() - start_seconds))
-                print(f"ingest, {mode}: {mode_rates[-1]:.2f} GB per CPU second", flush=True)
-        os.sched_setaffinity(0, cores)
-    return {mode: statistics.median(mode_rates) for mode, mode_rates in rates.items()}
+                seconds.append(get_child_cpu_seconds() - start_seconds)
+                os.sched_setaffinity(0, cores)
+            print(f"ingest, {name}: {rows.nbytes / 1e9 / seconds[-1]:.2f} GB per CPU second", flush=True)
+        rates[name] = rows.nbytes / 1e9 / statistics.median(seconds)
+
+    measure_rate("flat file, registered", flat_path, register=True)
+    measure_rate("flat file, copied", flat_path)
+    for layout, encoding in itertools.product(("list", "columns"), PARQUET_OPTIONS):
+        write_parquet(rows, parquet_path, layout, encoding)
+        measure_rate(f"Parquet {layout}, {encoding}, registered", parquet_path, register=True, id_column="id")
+    return rates
 
 
 def main() -> None:
@@ -106,7 +148,7 @@ def main() -> None:
     if arguments.only != "job":
         with TemporaryDirectory(prefix="coreset-site-") as directory:
             rates = measure_ingest(arguments.ingest_rows, Path(directory), arguments.repeats)
-        lines += [f"flat-file ingest, {mode}: {rate:.2f} GB/s per core" for mode, rate in rates.items()]
+        lines += [f"ingest, {mode}: {rate:.2f} GB/s per core" for mode, rate in rates.items()]
     if arguments.only != "ingest":
         print(workload, flush=True)
         with TemporaryDirectory(prefix="coreset-site-") as directory:

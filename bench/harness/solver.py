@@ -18,7 +18,7 @@ from harness.arrays import FloatArray, get_thread_count
 from harness.oracle import compute_cost
 from harness.peers import ITERATION_COUNT, Stopwatch, compute_centers, sum_clusters
 from harness.product import run_command
-from harness.workload import K, export_rows
+from harness.workload import export_rows
 
 ROWS_PER_CENTER = 128
 
@@ -57,12 +57,12 @@ def measure_scaling(paths: dict[str, Any], k: int, seed: int, thread_counts: lis
 
 def main() -> None:
     parser = argparse.ArgumentParser(prog="bench/solver", description="Prints both solvers' times and costs.")
-    parser.add_argument("--k", type=int, default=K, help="of the data and the solvers")
+    parser.add_argument("--k", type=int, default=5000, help="of the data and the solvers")
     parser.add_argument("--rows", type=int, help=f"overrides {ROWS_PER_CENTER} x k")
     parser.add_argument("--seed", type=int, default=1, help="of the data and the solvers")
     parser.add_argument("--repeats", type=int, default=3, help="alternating runs of each solver")
     parser.add_argument("--threads", type=int, nargs="+", help="compare these thread counts instead, without FAISS")
-    # Off by default: one serial FAISS call per thread measured faster (journal/0061-peers.md). Try it on other hosts.
+    # Off by default: one serial FAISS call per thread measured faster (journal 0061). Try it on other hosts.
     parser.add_argument("--openmp", action="store_true", help="use FAISS's own threading and faiss.Kmeans")
     arguments = parser.parse_args()
     k, seed = arguments.k, arguments.seed

@@ -14,15 +14,23 @@ from harness.arrays import FloatArray, IndexArray, compute_squared_norms
 from harness.native import find_nearest
 from harness.product import run_command
 
-ROW_COUNT, K, SITE_COUNT = 100_000_000, 5_000, 800
 REFERENCE_ROW_COUNT = 400_000
-EQUAL_SHARES = "25,25,25,25"
+# Options of `coreset cluster up`.
+MEMORY_LIMITS_MIB = {"large-k-host": {"relay_memory_mib": 2048, "coordinator_memory_mib": 8192}}
+
+
+def describe_workload(name: str) -> dict[str, Any]:
+    """Returns the dataset.json of a preset of `coreset generate`."""
+    with TemporaryDirectory() as directory:
+        run_command("generate", on_read=True, workload=name, only_sites="site-0000", output_directory=directory)
+        return dict(json.loads(Path(directory, "dataset.json").read_text()))
 
 
 @dataclass(frozen=True)
 class Workload:
     name: str
     row_count: int
+    dimension: int
     k: int
     site_count: int
     region_shares: str
@@ -32,41 +40,45 @@ class Workload:
 
     @staticmethod
     def add_arguments(parser: argparse.ArgumentParser) -> None:
-        parser.add_argument("--workload", choices=("nightly", "embeddings"), default="nightly")
+        names = ("nightly", "embeddings", "large-k-host", "large-k")
+        parser.add_argument("--workload", choices=names, default="nightly")
         parser.add_argument("--scale", type=float, default=1.0, help="multiplies the row count, k and the site count")
-        parser.add_argument("--rows", type=int, help=f"overrides scale x {ROW_COUNT}")
-        parser.add_argument("--k", type=int, help=f"overrides scale x {K}")
-        parser.add_argument("--sites", type=int, help=f"overrides scale x {SITE_COUNT}")
-        parser.add_argument("--region-shares", default=EQUAL_SHARES, help="the first region is the coordinator's")
+        for option in ("--rows", "--dimension", "--k", "--sites"):
+            parser.add_argument(option, type=int, help="overrides the scaled workload's")
+        parser.add_argument("--region-shares", help="such as 55,25,15,5; the first region is the coordinator's")
         parser.add_argument("--seed", type=int, default=1, help="of the data and the job")
         parser.add_argument("--link-mbit", type=float, default=20, help="each remote region's bandwidth, each way")
         parser.add_argument("--link-rtt-ms", type=float, default=150, help="each remote region's round-trip time")
 
     @staticmethod
     def from_arguments(arguments: argparse.Namespace) -> "Workload":
+        preset = describe_workload(arguments.workload)
+        shares = arguments.region_shares or ",".join(f"{share:.17g}" for share in preset["region_shares"])
         return Workload(
             arguments.workload,
-            arguments.rows or round(arguments.scale * ROW_COUNT),
-            arguments.k or max(1, round(arguments.scale * K)),
-            arguments.sites or max(4, round(arguments.scale * SITE_COUNT)),
-            arguments.region_shares,
+            arguments.rows or round(arguments.scale * preset["row_count"]),
+            arguments.dimension or preset["dimension"],
+            arguments.k or max(1, round(arguments.scale * preset["k"])),
+            arguments.sites or max(len(shares.split(",")), round(arguments.scale * preset["site_count"])),
+            shares,
             arguments.seed,
             arguments.link_mbit,
             arguments.link_rtt_ms,
         )
 
     def get_generate_options(self) -> dict[str, Any]:
-        sizes = {"rows": self.row_count, "k": self.k, "sites": self.site_count, "region_shares": self.region_shares}
-        return {"workload": self.name, "seed": self.seed, **sizes}
+        sizes = {"rows": self.row_count, "dimension": self.dimension, "k": self.k, "sites": self.site_count}
+        return {"workload": self.name, "seed": self.seed, "region_shares": self.region_shares, **sizes}
 
     def generate_input(self, input_directory: Path, first_day: int = 0) -> None:
         options = self.get_generate_options()
         run_command("generate", on_read=True, first_day=first_day or None, output_directory=input_directory, **options)
 
     def __str__(self) -> str:
+        shares = ",".join(f"{float(share):.3g}" for share in self.region_shares.split(","))
         return (
-            f"{self.name}: {self.row_count:,} x 256, k = {self.k:,}, {self.site_count} sites, region shares "
-            f"{self.region_shares}, links of {self.link_mbit:g} Mbit/s and {self.link_rtt_ms:g} ms, seed {self.seed}"
+            f"{self.name}: {self.row_count:,} x {self.dimension:,}, k = {self.k:,}, {self.site_count} sites, region "
+            f"shares {shares}, links of {self.link_mbit:g} Mbit/s and {self.link_rtt_ms:g} ms, seed {self.seed}"
         )
 
 

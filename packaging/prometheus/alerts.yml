@@ -40,6 +40,12 @@ groups:
         for: 5m
         labels: { severity: critical }
         annotations: { summary: "Node {{ $labels.node }} does not answer; `coreset nodes` has the cause." }
+      - alert: CoresetCopiesMissing
+        expr: coreset_dataset_missing_copies > 0
+        # Each night's new partitions lack their copies for a while.
+        for: 1h
+        labels: { severity: warning }
+        annotations: { summary: "Dataset {{ $labels.dataset }} lacks {{ $value }} copies; see `coreset dataset show`." }
       - alert: CoresetConfigurationDiffers
         expr: sum(coreset_node_configuration_differs{role="relay"}) > 0
         for: 1h

@@ -12,13 +12,15 @@ from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
 from typing import Any, Self, Unpack, cast
-from urllib.parse import quote
+from urllib.parse import quote, urlencode
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from coreset.documents import (
     AssignOptions,
+    Copies,
+    DatasetDeletion,
     IngestOptions,
     Job,
     JobOptions,
@@ -27,10 +29,13 @@ from coreset.documents import (
     Operation,
     OperationOptions,
     OperationSummary,
+    PartitionPage,
     Profile,
     Report,
     SitePartitions,
     StrPath,
+    TableOptions,
+    TableReport,
     Version,
 )
 from coreset.errors import (
@@ -43,7 +48,10 @@ from coreset.errors import (
     WaitTimeoutError,
 )
 from coreset.input_files import check_is_not_masked, list_center_columns
+from coreset.program import check_boolean
 from coreset.progress import ProgressBar
+from coreset.table_ingest import ingest_snapshot
+from coreset.table_snapshot import read_table_snapshot
 from coreset.transport import Transport, read_json, read_npy
 
 # The coordinator answers a poll as soon as the job ends, so this limits only the rate of progress updates.
@@ -70,6 +78,10 @@ class TokenFile:
         with suppress(NotFoundError):
             self._token = read_text(self._path) or self._token
         return self._token
+
+
+def encode_page(page: PartitionPage) -> str:
+    return f"?{urlencode(page, quote_via=quote)}" if page else ""
 
 
 def make_job_target(job_id: str) -> str:
@@ -156,17 +168,19 @@ class Client:
         seed: int | None = None,
         warm_start_job_id: str | None = None,
         initial_centers: ArrayLike | None = None,
+        nested: bool | None = None,
         delete_after_seconds: int | None = None,
         idempotency_key: str | None = None,
     ) -> Job:
         """Starts a job that solves for a smaller `k` on the stored coreset, without contacting a site.
 
+        With `nested`, its segments are unions of those of `job_id`, and its report has each one's parent.
         With `delete_after_seconds`, the coordinator deletes the job that long after it has ended.
         """
         start = {"warm_start_job_id": warm_start_job_id, **encode_initial_centers(initial_centers)}
         target = f"{make_job_target(job_id)}/recluster"
         return self._create_job(
-            target, idempotency_key, k=k, seed=seed, delete_after_seconds=delete_after_seconds, **start
+            target, idempotency_key, k=k, seed=seed, nested=nested, delete_after_seconds=delete_after_seconds, **start
         )
 
     def compute_cost_curve(self, job_id: str, k_values: Iterable[int], *, seed: int | None = None) -> dict[int, float]:
@@ -185,7 +199,7 @@ class Client:
             try:
                 job = submit_job()
                 self.wait_for_job(job["job_id"])
-                costs[k] = self.fetch_report(job["job_id"])["estimated_cost"]
+                costs[k] = self.fetch_report(job["job_id"], partition_limit=0)["estimated_cost"]
                 self.delete_job(job["job_id"])
             except BaseException as error:
                 # An interrupted submission may have created the job. Repeating it returns that job.
@@ -248,12 +262,44 @@ class Client:
         idempotency_key: str | None = None,
         **options: Unpack[IngestOptions],
     ) -> Operation:
-        """Starts an ingest at every site, where {site} and {region} expand in the absolute `paths`."""
+        """Starts an ingest at every site, where {site} and {region} expand in `paths`: absolute ones or s3:// URIs."""
         patterns = [os.fspath(path) for path in ([paths] if isinstance(paths, str | os.PathLike) else paths)]
         options.pop("allow_multiline_fields", None)  # It is the default.
         if options.get("delimiter") in ("tab", r"\t"):
             options["delimiter"] = "\t"
         return self._create_operation("/v1/operations/ingest", idempotency_key, paths=patterns, **options)
+
+    def ingest_table(
+        self,
+        table: Any,
+        *,
+        site: str,
+        partition: str | None = None,
+        partition_filter: Callable[[str], bool] | None = None,
+        excluded_sites: Sequence[str] = (),
+        snapshot_id: int | None = None,
+        allow_empty: bool = False,
+        key: str | None = None,
+        **options: Unpack[TableOptions],
+    ) -> TableReport:
+        """Makes the dataset equal to one snapshot of a deltalake.DeltaTable or a pyiceberg Table, and waits for that.
+
+        In `site` and `partition`, {COLUMN} stands for a file's value of that partition column. Each site commits its
+        part as one version, reads only the partitions that have changed, and drops those that have left the table or
+        that `partition_filter` rejects by name. A selected file with deleted rows is refused before any site starts.
+        """
+        return ingest_snapshot(
+            self,
+            partial(self._create_operation, "/v1/operations/ingest", None),
+            read_table_snapshot(table, snapshot_id),
+            site=site,
+            partition=partition,
+            partition_filter=partition_filter,
+            excluded_sites={excluded_sites} if isinstance(excluded_sites, str) else set(excluded_sites),
+            allow_empty=check_boolean("allow_empty", allow_empty),
+            key=key,
+            options=options,
+        )
 
     def drop_partitions(
         self,
@@ -319,23 +365,27 @@ class Client:
             f"operation_id={operation_id} is still running after timeout_seconds={timeout_seconds}", operation=operation
         )
 
-    def fetch_report(self, job_id: str) -> Report:
-        return cast(Report, self._request_json("GET", f"{make_job_target(job_id)}/report.json"))
+    def fetch_report(self, job_id: str, **page: Unpack[PartitionPage]) -> Report:
+        return cast(Report, self._request_json("GET", f"{make_job_target(job_id)}/report.json{encode_page(page)}"))
 
-    def fetch_profile(self, job_id: str) -> Profile:
+    def fetch_profile(self, job_id: str, *, include_centers: bool = True) -> Profile:
         """Returns the size, spread, regions and center of each segment of a done assign job."""
-        return cast(Profile, self._request_json("GET", f"{make_job_target(job_id)}/profile.json"))
+        query = "" if include_centers else "?include_centers=0"
+        return cast(Profile, self._request_json("GET", f"{make_job_target(job_id)}/profile.json{query}"))
 
     def fetch_centers(self, job_id: str) -> NDArray[np.float64]:
         return self._fetch_array(job_id, "centers.npy")
 
-    def fetch_output(self, job_id: str) -> JobOutput:
-        """Downloads a done job's centers, coreset and report."""
+    def fetch_output(self, job_id: str, *, scratch_directory: StrPath | None = None) -> JobOutput:
+        """Downloads a done job's centers, coreset and report.
+
+        With `scratch_directory`, the points are mapped from an unnamed file there, so they may exceed the memory.
+        """
         return JobOutput(
             report=self.fetch_report(job_id),
             centers=self.fetch_centers(job_id),
             coreset_weights=self._fetch_array(job_id, "coreset_weights.npy"),
-            coreset_points=self._fetch_array(job_id, "coreset_points.npy"),
+            coreset_points=self._fetch_array(job_id, "coreset_points.npy", scratch_directory),
         )
 
     def estimate_job(
@@ -359,10 +409,35 @@ class Client:
     def list_datasets(self) -> list[str]:
         return cast(list[str], self._request_json("GET", "/v1/datasets")["datasets"])
 
-    def list_partitions(self, dataset: str = "default") -> list[SitePartitions]:
+    def list_partitions(self, dataset: str = "default", **page: Unpack[PartitionPage]) -> list[SitePartitions]:
         """Returns the partitions of each recorded or configured site, with their holders."""
-        target = f"/v1/datasets/{quote(dataset, safe='')}/partitions"
+        target = f"/v1/datasets/{quote(dataset, safe='')}/partitions{encode_page(page)}"
         return cast(list[SitePartitions], self._request_json("GET", target)["sites"])
+
+    def set_copies(
+        self,
+        copy_count: int | None = None,
+        *,
+        dataset: str = "default",
+        copy_mib_per_second: float | None = None,
+        dead_node_seconds: int | None = None,
+    ) -> Copies:
+        """Makes each region keep `copy_count` copies of its partitions. A setting that is None keeps its value."""
+        body = {
+            "copy_count": copy_count,
+            "copy_mib_per_second": copy_mib_per_second,
+            "dead_node_seconds": dead_node_seconds,
+        }
+        return cast(Copies, self._request_json("PUT", f"/v1/datasets/{quote(dataset, safe='')}/copies", body))
+
+    def get_copies(self, dataset: str = "default") -> Copies:
+        """Returns the settings, and the sites that lack copies."""
+        return cast(Copies, self._request_json("GET", f"/v1/datasets/{quote(dataset, safe='')}/copies"))
+
+    def delete_dataset(self, dataset: str, *, delete_jobs: bool = False) -> DatasetDeletion:
+        """Erases all rows and labels of `dataset`. Without `delete_jobs`, its jobs keep their samples of the rows."""
+        target = f"/v1/datasets/{quote(dataset, safe='')}/delete"
+        return cast(DatasetDeletion, self._request_json("POST", target, {"delete_jobs": delete_jobs}))
 
     def retire_site(self, site: str, *, dataset: str | None = None, purge: bool = False) -> list[str]:
         """Removes `site` from `dataset`, or from every dataset. Returns the jobs that may hold its purged rows."""
@@ -401,8 +476,9 @@ class Client:
     def _request_json(self, method: str, target: str, body: dict[str, Any] | None = None) -> Any:
         return self._transport.send_request(method, target, read_json, body)
 
-    def _fetch_array(self, job_id: str, name: str) -> NDArray[Any]:
-        return self._transport.send_request("GET", f"{make_job_target(job_id)}/{name}", read_npy)
+    def _fetch_array(self, job_id: str, name: str, scratch_directory: StrPath | None = None) -> NDArray[Any]:
+        read_array = partial(read_npy, scratch_directory=scratch_directory)
+        return self._transport.send_request("GET", f"{make_job_target(job_id)}/{name}", read_array)
 
 
 @dataclass(frozen=True)
@@ -416,3 +492,5 @@ class Dataset:
     first_partition: str | None = None
     last_partition: str | None = None
     allow_empty_sites: bool = False
+    # If false, the estimator gets no coreset_points_ and coreset_weights_.
+    fetch_coreset: bool = True

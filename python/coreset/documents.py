@@ -1,7 +1,7 @@
-"""Types of options and of the service's JSON documents. docs/api.md and docs/analytics.md describe each member."""
+"""Types of options and of the service's JSON documents. docs/api.md and docs/analytics.md explain the members."""
 
 import os
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import Any, Literal, NotRequired, TypeAlias, TypedDict
 
@@ -68,8 +68,22 @@ class IngestOptions(OperationOptions, ReaderOptions, total=False):
     partition: str | None
     register: bool
     replace: bool
+    append: bool
     allow_empty: bool
     key: str | None
+
+
+class TableOptions(TypedDict, total=False):
+    dataset: str
+    feature_columns: Sequence[str]
+    id_column: str
+    weight_column: str
+    register: bool
+    replace: bool
+    if_version: Mapping[str, int]
+    skip_invalid_rows: bool
+    allow_precision_loss: bool
+    site_timeout_seconds: int
 
 
 class JobParameters(TypedDict):
@@ -127,13 +141,23 @@ class PartitionFile(TypedDict):
 
 
 class Partition(TypedDict):
-    """A report lists `files`, and Client.list_partitions lists `holders`."""
+    """A report lists `files`, and Client.list_partitions lists the last three."""
 
     name: str
     digest: str
     row_count: int
     files: NotRequired[list[PartitionFile]]
     holders: NotRequired[list[str]]
+    table_id: NotRequired[str]
+    missing_copy_count: NotRequired[int]
+
+
+class PartitionPage(TypedDict, total=False):
+    """Selects one site, or part of each site's partitions. A negative offset counts from the end."""
+
+    site: str
+    partition_offset: int
+    partition_limit: int
 
 
 class SitePartitions(TypedDict):
@@ -143,6 +167,29 @@ class SitePartitions(TypedDict):
     commit_unix_ms: int | None
     row_count: int
     partitions: list[Partition]
+    partition_count: NotRequired[int]
+
+
+class IncompleteSite(TypedDict):
+    site: str
+    missing_copy_count: int
+    last_error: str | None
+
+
+class Copies(TypedDict):
+    dataset: str
+    copy_count: int
+    copy_mib_per_second: float
+    dead_node_seconds: int
+    missing_copy_count: int
+    incomplete_sites: list[IncompleteSite]
+
+
+class DatasetDeletion(TypedDict):
+    dataset: str
+    deleted_job_ids: list[str]
+    remaining_job_ids: list[str]
+    pending_holders: list[str]
 
 
 class Node(TypedDict):
@@ -263,6 +310,7 @@ class Report(JobSummary, JobResult):
     vector_column: str | None
     id_type: str | None
     cluster_sizes: list[float]
+    parent_ids: list[int] | None
     feature_mean: list[float] | None
     feature_scale: list[float] | None
     drift: Drift | None
@@ -280,6 +328,8 @@ class OperationSite(RowCounts):
     site: str
     state: Literal["running", "blocked", "done", "failed"]
     error: JobError | None
+    holder: NotRequired[str]
+    """The node that ran the command, if it is not the site's own."""
 
 
 class OperationSummary(RowCounts):
@@ -299,6 +349,14 @@ class OperationSummary(RowCounts):
 
 class Operation(OperationSummary):
     sites: list[OperationSite]
+
+
+class TableReport(TypedDict):
+    snapshot_id: int | None
+    added_row_count: int
+    removed_row_count: int
+    skipped_row_count: int
+    operations: list[Operation]
 
 
 class Moves(TypedDict):

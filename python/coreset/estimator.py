@@ -25,7 +25,7 @@ from coreset.prediction import Predictor
 from coreset.program import check_boolean, format_flags, format_reader_flags
 
 # Rows in memory are clustered in this process if they have at most this many values, or rows per center. Above both, a
-# temporary cluster avoids two copies of the rows, and gives a small coreset (journal/0282-in-process-fit.md).
+# temporary cluster avoids two copies of the rows, and gives a small coreset (journal 0282).
 MAX_IN_PROCESS_VALUE_COUNT = 1 << 26
 MAX_IN_PROCESS_ROWS_PER_CENTER = 1000
 MAX_THREAD_COUNT = 4096
@@ -232,7 +232,11 @@ class CoresetKMeans(ClassNamePrefixFeaturesOutMixin, TransformerMixin, ClusterMi
             check_no_sample_weight(sample_weight)
             if options:
                 raise InvalidArgumentError(f"{sorted(options)} apply to ingest, not to a Dataset")
-            self._store_output(self._run_cluster_job(X))
+            job_id = self._run_cluster_job(X)
+            if X.fetch_coreset:
+                self._store_output(X.client.fetch_output(job_id))
+            else:
+                self._store_clusters(X.client.fetch_centers(job_id), X.client.fetch_report(job_id))
         elif self.warm_start_job_id is not None:
             raise InvalidArgumentError(f"warm_start_job_id={self.warm_start_job_id} needs a running cluster's Dataset")
         elif paths := list_paths(X):
@@ -273,7 +277,7 @@ class CoresetKMeans(ClassNamePrefixFeaturesOutMixin, TransformerMixin, ClusterMi
         model.feature_names = list_center_columns(self.init) or []
         return model
 
-    def _run_cluster_job(self, dataset: Dataset) -> JobOutput:
+    def _run_cluster_job(self, dataset: Dataset) -> str:
         job_id = dataset.client.submit_job(
             dataset=dataset.name,
             excluded_sites=dataset.excluded_sites,
@@ -292,9 +296,9 @@ class CoresetKMeans(ClassNamePrefixFeaturesOutMixin, TransformerMixin, ClusterMi
             with suppress(CoresetError):
                 dataset.client.cancel_job(job_id)
             raise
-        return dataset.client.fetch_output(job_id)
+        return job_id
 
-    def _fit_files(self, paths: list[Path], reader_options: ReaderOptions) -> None:
+    def _fit_files(self, paths: list[str | Path], reader_options: ReaderOptions) -> None:
         options = {"assign": check_boolean("compute_labels", self.compute_labels), "threads": self._get_thread_count()}
         flags = format_reader_flags(reader_options) + format_flags(self._make_job_parameters() | options)
         run = run_local_job(paths, flags, self.show_progress, initial_model=self._make_initial_model())
@@ -380,11 +384,14 @@ class CoresetKMeans(ClassNamePrefixFeaturesOutMixin, TransformerMixin, ClusterMi
         )
 
     def _store_output(self, output: JobOutput) -> None:
-        self._store_model(output.centers, output.report)
-        self.cluster_sizes_ = np.array(output.report["cluster_sizes"], dtype=np.float64)
-        self.inertia_ = output.report["estimated_cost"]
+        self._store_clusters(output.centers, output.report)
         self.coreset_points_ = output.coreset_points
         self.coreset_weights_ = output.coreset_weights
+
+    def _store_clusters(self, centers: NDArray[np.float64], report: Report) -> None:
+        self._store_model(centers, report)
+        self.cluster_sizes_ = np.array(report["cluster_sizes"], dtype=np.float64)
+        self.inertia_ = report["estimated_cost"]
 
     def _store_model(self, centers: NDArray[np.float64], report: Report) -> None:
         self.report_ = report

@@ -1,6 +1,7 @@
 """Turns paths, arrays and data frames into files for the `coreset` program."""
 
 import os
+import re
 import weakref
 from collections.abc import Iterator, Sequence, Sized
 from contextlib import contextmanager, suppress
@@ -156,8 +157,8 @@ def write_table(source: Any, path: Path, allow_empty: bool) -> Path:
     return path
 
 
-def list_paths(source: object) -> list[Path] | None:
-    """Returns the absolute paths that `source` names, or None if it holds rows."""
+def list_paths(source: object) -> list[str | Path] | None:
+    """Returns the absolute paths and the URIs that `source` names, or None if it holds rows."""
     if is_table(source):
         return None
     if isinstance(source, Iterator):
@@ -169,7 +170,9 @@ def list_paths(source: object) -> list[Path] | None:
     items = [source] if isinstance(source, str | os.PathLike) else source
     if not isinstance(items, Sequence) or not items or not all(isinstance(item, str | os.PathLike) for item in items):
         return None
-    return [Path(item).expanduser().absolute() for item in items]
+    # Path would collapse the two slashes.
+    is_uri = re.compile(r"\w+://").match
+    return [item if isinstance(item, str) and is_uri(item) else Path(item).expanduser().absolute() for item in items]
 
 
 def compute_item_errors(source: Any, rows: NDArray[Any]) -> NDArray[np.float32] | None:

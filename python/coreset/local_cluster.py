@@ -33,6 +33,7 @@ class LocalCluster:
         *,
         site_count: int | None = None,
         region_count: int | None = None,
+        failure_domain_count: int | None = None,
         layout_directory: StrPath | None = None,
         link_mbit: float | None = None,
         link_rtt_ms: float | None = None,
@@ -44,6 +45,7 @@ class LocalCluster:
         self._options = {
             "sites": site_count,
             "regions": region_count,
+            "failure_domains": failure_domain_count,
             "layout": layout_directory,
             "link_mbit": link_mbit,
             "link_rtt_ms": link_rtt_ms,

@@ -31,9 +31,9 @@ class LocalRun:
     assignment: Assignment | None
 
 
-def check_paths_exist(paths: list[Path]) -> None:
+def check_paths_exist(paths: list[str | Path]) -> None:
     for path in paths:
-        if not path.exists():
+        if isinstance(path, Path) and not path.exists():
             raise NotFoundError(f"cannot read path={path}: it does not exist")
 
 
@@ -52,7 +52,7 @@ def write_weighted_rows(rows: NDArray[Any], weights: NDArray[np.float64], direct
 
 
 def run_local_job(
-    source: list[Path] | NDArray[Any],
+    source: list[str | Path] | NDArray[Any],
     flags: list[str],
     show_progress: bool | None,
     *,

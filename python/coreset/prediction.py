@@ -66,7 +66,7 @@ class Predictor:
         return concatenate_arrays(parts), concatenate_arrays(index_parts).astype(np.int64)
 
     def label_files(
-        self, paths: list[Path], options: ReaderOptions, thread_count: int, show_progress: bool | None
+        self, paths: list[str | Path], options: ReaderOptions, thread_count: int, show_progress: bool | None
     ) -> tuple[NDArray[np.int64], float]:
         check_paths_exist(paths)
         with tempfile.TemporaryDirectory(prefix="coreset-") as directory:

@@ -21,6 +21,7 @@ def ingest_rows(
     partition: str | None = None,
     replica_of: str | None = None,
     replace: bool = False,
+    append: bool = False,
     allow_empty: bool = False,
     purge: bool = False,
     register: bool = False,
@@ -31,7 +32,9 @@ def ingest_rows(
 ) -> IngestReport:
     """Adds files, an array or a data frame to a site's dataset as one version, as `coreset ingest` does.
 
-    The rows add or replace `partition`. Without it, KEY=VALUE directories are partitions; other rows are appended.
+    The rows add or replace `partition`, or with `append` extend it. Without it, KEY=VALUE directories are partitions,
+    and other rows are appended.
+
     Returns once the version is durable. Repeating a call adds nothing and undoes no later command, unless it has a new
     `key`. With `if_version`, it is refused if a later version of the site has changed one of its partitions.
     """
@@ -46,6 +49,7 @@ def ingest_rows(
             "replace": check_boolean("replace", replace),
             "partition": partition,
             "replica_of": replica_of,
+            "append": check_boolean("append", append),
             "allow_empty": check_boolean("allow_empty", allow_empty),
             "purge": check_boolean("purge", purge),
             "register": check_boolean("register", register),

@@ -1,8 +1,12 @@
 """HTTPS requests to whichever coordinator leads."""
 
+import errno
 import http.client
 import json
+import math
+import os
 import ssl
+import tempfile
 import time
 from collections.abc import Callable, Sequence
 from contextlib import closing
@@ -18,6 +22,7 @@ from coreset.errors import (
     CoresetError,
     InvalidArgumentError,
     PermissionDeniedError,
+    ResourceExhaustedError,
     UnavailableError,
 )
 from coreset.trust_store import TrustStore
@@ -59,8 +64,22 @@ def read_json(response: http.client.HTTPResponse) -> Any:
     return json.loads(response.read())
 
 
-def read_npy(response: http.client.HTTPResponse) -> np.ndarray[Any, Any]:
-    """Reads the body into the array's own memory, without a copy."""
+def map_temporary_array(directory: StrPath, shape: tuple[int, ...], dtype: np.dtype[Any]) -> np.ndarray[Any, Any]:
+    """Returns an array in an unnamed file, whose space is allocated so that no write to the array can fail."""
+    size_bytes = math.prod(shape) * dtype.itemsize
+    try:
+        with tempfile.TemporaryFile(dir=directory) as file:
+            os.posix_fallocate(file.fileno(), 0, size_bytes)
+            return np.memmap(file, dtype, shape=shape)
+    except OSError as error:
+        error_class = ResourceExhaustedError if error.errno == errno.ENOSPC else InvalidArgumentError
+        raise error_class(
+            f"cannot allocate size_bytes={size_bytes} in scratch_directory={directory}: {error.strerror}"
+        ) from None
+
+
+def read_npy(response: http.client.HTTPResponse, scratch_directory: StrPath | None = None) -> np.ndarray[Any, Any]:
+    """Reads the body into the array's own memory, without a copy. That is a file if `scratch_directory` is set."""
     try:
         np.lib.format.read_magic(response)
         shape, _, dtype = np.lib.format.read_array_header_1_0(response)
@@ -68,7 +87,9 @@ def read_npy(response: http.client.HTTPResponse) -> np.ndarray[Any, Any]:
         raise ConnectionError(f"cannot read the .npy header: {error}") from None
     if dtype.kind != "f":
         raise CoresetError(f"the array has dtype={dtype}, expected floating-point values")
-    array = np.empty(shape, dtype)
+    array = (
+        np.empty(shape, dtype) if scratch_directory is None else map_temporary_array(scratch_directory, shape, dtype)
+    )
     size_bytes = response.readinto(array.reshape(-1).view(np.uint8).data)
     if size_bytes != array.nbytes:
         raise ConnectionError(f"the body ended at size_bytes={size_bytes}, expected {array.nbytes}")

@@ -8,6 +8,7 @@
 #include <cstdint>
 
 #include "base/free_memory.h"
+#include "base/memory_limit.h"
 
 namespace coreset {
 namespace {
@@ -54,7 +55,8 @@ void* allocate_buffer(std::size_t size_bytes) {
     if (get_unit_count(entry) == unit_count && slot.compare_exchange_strong(entry, nullptr)) return entry - unit_count;
   }
   size_bytes = unit_count * kUnitSizeBytes;
-  void* buffer = mmap(nullptr, size_bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  void* buffer = map_overflow_file(size_bytes);
+  if (buffer == nullptr) buffer = mmap(nullptr, size_bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   if (buffer == MAP_FAILED) throw std::bad_alloc();
   madvise(buffer, size_bytes, MADV_HUGEPAGE);
   return buffer;

@@ -141,6 +141,7 @@ std::weak_ordering compare_tokens(TokenReader left, TokenReader right, bool has_
 
 // A name and a bound have one reading, so that a bound may be a prefix of the names.
 bool is_in_range(std::string_view name, std::string_view first, std::string_view last, Reading reading) {
+  name = get_parent_partition(name);
   if (name == kNullPartitionName) return (first.empty() && last.empty()) || first == name || last == name;
   const auto compare_with = [&](std::string_view bound) {
     if (bound == kNullPartitionName) return std::weak_ordering::less;
@@ -152,7 +153,7 @@ bool is_in_range(std::string_view name, std::string_view first, std::string_view
 
 // Returns the first number of `name` for which `is_match` holds, or a token without digits.
 Token find_number(std::string_view name, const auto& is_match) {
-  for (TokenReader reader(name, may_have_fractions(name)); reader.has_token();) {
+  for (TokenReader reader(get_parent_partition(name), may_have_fractions(name)); reader.has_token();) {
     if (const Token token = reader.read_token(); !token.integer.empty() && is_match(token)) return token;
   }
   return {};
@@ -181,7 +182,18 @@ bool have_consistent_dates(std::span<const std::string_view> names) {
 
 }  // namespace
 
+std::string_view get_parent_partition(std::string_view name) {
+  // The leading zero tells a number from a date, as in "eu+20300131".
+  constexpr std::string_view kSuffix = "+00000000";
+  if (name.size() <= kSuffix.size()) return name;
+  const std::string_view suffix = name.substr(name.size() - kSuffix.size());
+  const bool is_append = suffix.starts_with("+0") && suffix.find_first_not_of(kDigits, 1) == suffix.npos;
+  return is_append ? name.substr(0, name.size() - kSuffix.size()) : name;
+}
+
 std::weak_ordering compare_partition_values(std::string_view left, std::string_view right) {
+  left = get_parent_partition(left);
+  right = get_parent_partition(right);
   if (left == kNullPartitionName || right == kNullPartitionName) {
     return (left == kNullPartitionName) <=> (right == kNullPartitionName);
   }

@@ -11,6 +11,11 @@ namespace coreset {
 // The name that Hive, Spark and PyArrow give the partition of a null value.
 inline constexpr std::string_view kNullPartitionName = "__HIVE_DEFAULT_PARTITION__";
 
+// Returns "2030-01-31" for "2030-01-31+00000001", which has the rows of one append to that partition, and otherwise
+// `name`. Every comparison by value takes an append for its parent.
+[[nodiscard]] std::string_view get_parent_partition(std::string_view name);
+[[nodiscard]] inline bool has_parent_partition(std::string_view name) { return get_parent_partition(name) != name; }
+
 // Numbers compare by value, and an escape such as %3A as its character. So "9" precedes "10", and "2024-1-5" is
 // equivalent to "2024-01-05". A point is decimal, except in a date or a version. Null is last.
 [[nodiscard]] std::weak_ordering compare_partition_values(std::string_view left, std::string_view right);

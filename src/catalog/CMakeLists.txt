@@ -1,1 +1,1 @@
-add_coreset_library(catalog SOURCES *.cc commands/*.cc log/*.cc state/*.cc LIBRARIES coreset_base coreset_proto)
+add_coreset_library(catalog SOURCES *.cc commands/*.cc copies/*.cc log/*.cc state/*.cc LIBRARIES coreset_base coreset_proto)

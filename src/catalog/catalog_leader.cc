@@ -8,6 +8,7 @@
 #include "catalog/commands/command_planner.h"
 #include "catalog/commands/put_matching.h"
 #include "catalog/commands/synchronization.h"
+#include "catalog/copies/copy_entries.h"
 #include "catalog/state/catalog_queries.h"
 
 namespace coreset {
@@ -26,6 +27,7 @@ Error make_watermark_error(const std::string& holder, const proto::LogPosition& 
 
 // A holder writes its view before any object, so nothing shows that the log has seen a disk without one.
 void check_objects_decided(const SiteState& site, const RequestContext& context, const proto::DiskListing& listing) {
+  if (listing.watermark().index() > 0 || listing.is_accepted()) return;
   // Earlier releases wrote neither view nor headers. Without a recorded version, such files are an interrupted
   // ingest's.
   const auto holder = site.holders.find(context.holder);
@@ -34,13 +36,15 @@ void check_objects_decided(const SiteState& site, const RequestContext& context,
     return !site.objects.contains(object_id) &&
            (had_manifest || !std::ranges::contains(listing.incomplete_object_ids(), object_id));
   });
-  if (listing.watermark().index() > 0 || listing.is_accepted() || undecided_count == 0) return;
+  if (undecided_count == 0) return;
   throw make_divergence_error(context.holder,
                               fmt::format("it has no view, and object_count={} that the log lacks", undecided_count));
 }
 
 void describe_site(const SiteState& site, const RequestContext& context, proto::CatalogReply& reply) {
-  *reply.mutable_version() = describe_selection(site, site.list_current_partitions());
+  const bool is_described = reply.has_outcome() && reply.outcome().version() == site.version;
+  *reply.mutable_version() =
+      is_described ? reply.outcome().site_version() : describe_selection(site, site.list_current_partitions());
   reply.mutable_version()->set_site(context.site);
   reply.mutable_version()->clear_partition_runs();
   *reply.mutable_schema() = site.schema;
@@ -73,7 +77,9 @@ class CatalogLeader::Decision {
     };
     for (const auto& [index, entry] : *queue) {
       if (index <= committed.index()) continue;
-      if (!entry.job_changes().empty() || std::ranges::any_of(entry.site_changes(), is_at_site)) return;
+      if (!entry.job_changes().empty() || !entry.dataset_changes().empty() ||
+          std::ranges::any_of(entry.site_changes(), is_at_site))
+        return;
     }
     earlier_position_ = committed;
   }
@@ -150,7 +156,8 @@ void CatalogLeader::commit_entry(const Planner& plan) {
 
 proto::CatalogReply CatalogLeader::handle_request(const RequestContext& context, const proto::CatalogRequest& request) {
   // A replaced leader's state is a committed prefix. Death is final, and an earlier base only refuses more.
-  const bool allows_old_state = !request.has_command() && (!request.has_listing() || request.listing().is_locked());
+  const bool allows_old_state =
+      !request.has_command() && request.copies().empty() && (!request.has_listing() || request.listing().is_locked());
   proto::CatalogReply reply;
   const auto decide = [&](Decision& decision) {
     const CatalogState& state = decision.get_state();
@@ -167,13 +174,23 @@ proto::CatalogReply CatalogLeader::handle_request(const RequestContext& context,
       decision.append_entry(plan_command(state, context, request));
       *reply.mutable_outcome() = describe_outcome(state, context, request.command());
     }
+    if (!request.copies().empty()) decision.append_entry(plan_copy_binding(state, context, request));
     if (request.has_listing() && reply.outcome().required_name().empty()) {
-      decision.append_entry(plan_synchronization(state, context, listing));
+      const auto compare_listing = [&] {
+        return compare_disk(get_request_site(state, context), context.holder, listing);
+      };
+      const DiskComparison disk = compare_listing();
+      const std::uint64_t compared_index = state.get_index();
+      decision.append_entry(plan_synchronization(state, context, listing, disk));
       if (request.is_confirmation() && !request.has_command()) return decision.skip_commit_wait();
-      describe_synchronization(state, context, listing, reply);
+      describe_synchronization(state, context, listing, state.get_index() == compared_index ? disk : compare_listing(),
+                               reply);
     }
     if (allows_old_state && !decision.has_appended()) decision.limit_to_site(context);
     describe_site(get_request_site(state, context), context, reply);
+    if (const auto& settings = state.get_dataset(context.dataset).copy_settings; settings.copy_count() > 0) {
+      *reply.mutable_copy_settings() = settings;
+    }
     *reply.mutable_position() = decision.get_position();
   };
   run_decision(decide, allows_old_state);

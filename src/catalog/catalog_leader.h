@@ -33,7 +33,8 @@ class CatalogLeader {
   // outcome holds at an instant during this call. `plan` runs under a lock, and must not call this object.
   void commit_entry(const Planner& plan);
 
-  // Executes a holder's command, and then synchronizes its listing. Leaves CommandOutcome.affected_job_ids empty.
+  // Executes a holder's command or binds its copies, and then synchronizes its listing. Leaves
+  // CommandOutcome.affected_job_ids empty.
   //
   // These errors change no partition, and leave the command's new objects to the next synchronization:
   //   kInvalidArgument  a malformed request; columns that differ from the site's; a replacement by no rows; a drop at

@@ -2,7 +2,8 @@ find_package(CLI11 CONFIG REQUIRED)
 
 file(GLOB command_sources CONFIGURE_DEPENDS coreset/*.cc)
 add_executable(coreset ${command_sources})
-target_link_libraries(coreset PRIVATE coreset_testbed coreset_arrow_formats coreset_model CLI11::CLI11)
+target_link_libraries(coreset PRIVATE coreset_api coreset_migration coreset_site coreset_local_cluster coreset_synthetic
+                                      coreset_arrow_formats coreset_model CLI11::CLI11)
 
 # The daemon does not link Arrow, which would triple its start time. A site loads this module when it first reads a
 # registered Parquet file. The daemon exports its symbols, so that the module shares its thread limit.
@@ -12,8 +13,9 @@ set_target_properties(coreset_readers PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAK
 set_target_properties(coreset_arrow_formats PROPERTIES POSITION_INDEPENDENT_CODE ON)
 
 file(GLOB daemon_sources CONFIGURE_DEPENDS coresetd/*.cc)
-add_executable(coresetd ${daemon_sources} coreset/api_client.cc coreset/interrupt.cc)
-target_link_libraries(coresetd PRIVATE coreset_testbed CLI11::CLI11 ${CMAKE_DL_LIBS})
+add_executable(coresetd ${daemon_sources} coreset/interrupt.cc)
+target_link_libraries(coresetd PRIVATE coreset_coordinator coreset_relay coreset_site coreset_synthetic
+                                       CLI11::CLI11 ${CMAKE_DL_LIBS})
 set_target_properties(coresetd PROPERTIES ENABLE_EXPORTS ON)
 add_dependencies(coresetd coreset_readers)
 

@@ -1,5 +1,5 @@
 find_package(Eigen3 CONFIG REQUIRED)
-add_coreset_library(codec SOURCES *.cc version1/*.cc LIBRARIES coreset_kernels)
+add_coreset_library(codec LIBRARIES coreset_kernels)
 target_link_libraries(coreset_codec PRIVATE Eigen3::Eigen)
 # Eigen's summation order depends on cache sizes. Without CPUID it assumes the same sizes on every host.
 target_compile_definitions(coreset_codec PRIVATE EIGEN_NO_CPUID EIGEN_DONT_PARALLELIZE)

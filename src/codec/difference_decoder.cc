@@ -1,5 +1,7 @@
 #include <algorithm>
 #include <cmath>
+#include <cstring>
+#include <utility>
 #include <vector>
 
 #include "base/bytes.h"
@@ -23,12 +25,12 @@ std::vector<std::int32_t> read_bounded_integers(ByteReader& reader, std::size_t 
   return values;
 }
 
-Header read_header(ByteReader& reader, MatrixView predictions) {
+Header read_header(ByteReader& reader, std::size_t expected_row_count, std::size_t expected_dimension) {
   const auto row_count = reader.read_value<std::uint64_t>();
   const auto dimension = reader.read_value<std::uint64_t>();
-  check_argument(row_count == predictions.row_count && dimension == predictions.dimension && dimension > 0,
+  check_argument(row_count == expected_row_count && dimension == expected_dimension && dimension > 0,
                  "cannot decode differences: row_count={} and dimension={}, expected {} and {}", row_count, dimension,
-                 predictions.row_count, predictions.dimension);
+                 expected_row_count, expected_dimension);
   Header header;
   header.offset.resize(dimension);
   if (reader.read_value<std::uint8_t>() != 0) reader.read_values<float>(header.offset);
@@ -51,60 +53,102 @@ Header read_header(ByteReader& reader, MatrixView predictions) {
   return header;
 }
 
-void decode_quantized(ByteReader& reader, MatrixView predictions, MutableMatrixView output) {
-  const Header header = read_header(reader, predictions);
+// Calls visit_row(row, integers, literals) concurrently for each row that is not kUnchangedRow. It may overwrite the
+// literals.
+void decode_quantized(ByteReader& reader, const Header& header, const auto& visit_row) {
   std::vector<EntropyTable> tables;
   tables.reserve(kContextCount);
   for (std::int32_t context = 0; context < kContextCount; ++context) tables.emplace_back(reader);
-  const std::size_t block_size = get_block_row_count(output.dimension);
+  const std::size_t dimension = header.offset.size();
+  const std::size_t block_size = get_block_row_count(dimension);
   std::vector<EntropyDecoder> decoders;
-  for (std::size_t first = 0; first < output.row_count; first += block_size) decoders.emplace_back(reader);
-  run_parallel_blocks(output.row_count, block_size, [&](std::size_t begin, std::size_t end) {
+  for (std::size_t first = 0; first < header.modes.size(); first += block_size) decoders.emplace_back(reader);
+  run_parallel_blocks(header.modes.size(), block_size, [&](std::size_t begin, std::size_t end) {
     EntropyDecoder decoder = decoders[begin / block_size];
-    Buffer<std::int32_t> integers(output.dimension);
+    Buffer<std::int32_t> integers(dimension);
+    Buffer<float> literals(dimension);
     for (std::size_t row = begin; row < end; ++row) {
-      const std::span<const float> prediction = predictions.get_row(row);
-      const std::span<float> value = output.get_row(row);
       const std::int32_t mode = header.modes[row];
-      if (mode == kUnchangedRow) {
-        std::ranges::copy(prediction, value.begin());
-        continue;
-      }
-      for (std::size_t column = 0; column < value.size(); ++column) {
+      if (mode == kUnchangedRow) continue;
+      for (std::size_t column = 0; column < dimension; ++column) {
         std::int32_t integer = mode == kExactRow ? kLiteral : 0;
         if (mode == kQuantizedRow) integer = decoder.read_value(tables[header.get_context(row, column)]);
         integers[column] = integer;
-        value[column] =
+        literals[column] =
             integer == kLiteral ? std::bit_cast<float>(static_cast<std::uint32_t>(decoder.read_bits(32))) : 0;
       }
-      restore_row(integers, StepCode::decode_value(header.step_codes[row]), header.offset, prediction, value, value);
+      visit_row(row, std::span<const std::int32_t>(integers), std::span<float>(literals));
     }
     decoder.check_end();
   });
 }
 
+Layout read_layout(ByteReader& reader) {
+  const auto layout = reader.read_value<Layout>();
+  check_argument(layout <= Layout::kQuantized, "cannot decode differences: layout={}, expected 0 to 2",
+                 std::to_underlying(layout));
+  return layout;
+}
+
+void check_finite(std::span<const float> values) {
+  const auto non_finite_count = std::ranges::count_if(values, [](float value) { return !std::isfinite(value); });
+  check_argument(non_finite_count == 0, "cannot decode differences: non_finite_count={}, expected 0", non_finite_count);
+}
+
 }  // namespace
 
 void apply_differences(std::string_view bytes, MutableMatrixView predictions) {
+  const PackedDifferences decoded(bytes, predictions.row_count, predictions);
+  decoded.get_view().read_rows(0, predictions.row_count, predictions);
+}
+
+PackedDifferences::PackedDifferences(std::string_view bytes, std::size_t row_count, MatrixView predictions)
+    : predictions_(predictions), zeros_(predictions.dimension), rows_(row_count) {
+  const std::size_t dimension = predictions.dimension;
   ByteReader reader(bytes, "differences");
-  const auto layout = reader.read_value<Layout>();
-  if (layout == Layout::kUnchanged) {
-    reader.check_end();
-    return;
+  const Layout layout = read_layout(reader);
+  for (std::size_t row = 0; layout == Layout::kExact && row < row_count; ++row) {
+    rows_[row].values = reader.read_vector<float>(dimension);
+    check_finite(rows_[row].values);
   }
-  check_argument(layout == Layout::kExact || layout == Layout::kQuantized,
-                 "cannot decode differences: layout={}, expected 0 to 2", std::to_underlying(layout));
-  Matrix decoded(predictions.row_count, predictions.dimension);
-  const std::span<float> values = decoded.get_mutable_view().get_values();
-  if (layout == Layout::kExact) {
-    reader.read_values(values);
-  } else {
-    decode_quantized(reader, predictions, decoded.get_mutable_view());
+  if (layout == Layout::kQuantized) {
+    const Header header = read_header(reader, row_count, dimension);
+    offset_ = header.offset;
+    std::vector<std::size_t> slots{0};
+    for (const std::int32_t mode : header.modes)
+      slots.push_back(slots.back() + (mode == kOffsetRow || mode == kQuantizedRow ? 1 : 0));
+    integers_.resize(slots.back() * dimension);
+    decode_quantized(reader, header, [&](std::size_t index, auto integers, std::span<float> values) {
+      Row& row = rows_[index];
+      row.step = StepCode::decode_value(header.step_codes[index]);
+      restore_row(integers, row.step, offset_, get_prediction(index), values, values);
+      check_finite(values);
+      if (std::ranges::count_if(integers, std::in_range<std::int8_t, std::int32_t>) < std::ssize(integers)) {
+        row.values.assign_range(values);
+        return;
+      }
+      std::int8_t* packed = &integers_[slots[index] * dimension];
+      std::ranges::copy(integers, packed);
+      row.integers = packed;
+    });
   }
   reader.check_end();
-  const auto non_finite_count = std::ranges::count_if(values, [](float value) { return !std::isfinite(value); });
-  check_argument(non_finite_count == 0, "cannot decode differences: non_finite_count={}, expected 0", non_finite_count);
-  std::ranges::copy(values, predictions.data);
+}
+
+// `output` may be the row's prediction.
+void PackedDifferences::decode_row(std::size_t index, std::span<float> output) const {
+  const std::int8_t* const integers = rows_[index].integers;
+  const std::vector<float>& values = rows_[index].values;
+  const std::span<const float> prediction = get_prediction(index);
+  if (integers == nullptr) {
+    std::memmove(output.data(), values.empty() ? prediction.data() : values.data(), output.size_bytes());
+    return;
+  }
+  const float* const offset = offset_.data();
+  const double step = rows_[index].step;
+#pragma GCC ivdep
+  for (std::size_t column = 0; column < output.size(); ++column)
+    output[column] = restore_value(prediction[column], offset[column], integers[column], step);
 }
 
 }  // namespace coreset

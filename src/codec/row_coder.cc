@@ -13,13 +13,13 @@
 namespace coreset {
 
 struct RowCoder::State {
-  RotatedAnchors anchors;
+  RowAnchors anchors;
   std::vector<RowPredictor> predictors;
 };
 
 namespace {
 
-constexpr std::uint8_t kFormatVersion = 2;  // Version 1 is the residual code of version1/.
+constexpr std::uint8_t kFormatVersion = 2;  // Version 1 is the residual code of migration/version1/.
 constexpr std::size_t kMaxBlockRowCount = 3'072;
 
 // A call's rows form independent blocks of equal size.
@@ -150,7 +150,7 @@ std::uint32_t compute_block_checksum(const QuantizedRows& rows, std::size_t begi
 }
 
 // Sets each header's precision and has_offset_differences, and returns those differences.
-std::vector<std::int32_t> subtract_offsets(const RotatedAnchors& anchors, const QuantizedRows& rows,
+std::vector<std::int32_t> subtract_offsets(const RowAnchors& anchors, const QuantizedRows& rows,
                                            std::span<const std::uint32_t> labels, std::size_t first_row,
                                            std::span<RowHeader> headers) {
   std::vector<std::int32_t> differences;
@@ -171,7 +171,7 @@ std::vector<std::int32_t> subtract_offsets(const RotatedAnchors& anchors, const 
 }
 
 // Returns each row's offsets, or none if they are known to be zeros.
-std::vector<std::vector<std::int32_t>> read_offsets(ByteReader& reader, const RotatedAnchors& anchors,
+std::vector<std::vector<std::int32_t>> read_offsets(ByteReader& reader, const RowAnchors& anchors,
                                                     std::span<const std::uint32_t> labels,
                                                     std::span<const RowHeader> headers) {
   const std::size_t dimension = anchors.get_quantizer().get_dimension();
@@ -190,9 +190,8 @@ std::vector<std::vector<std::int32_t>> read_offsets(ByteReader& reader, const Ro
   return offsets;
 }
 
-std::string encode_block(const RotatedAnchors& anchors, std::span<const RowPredictor> predictors,
-                         const QuantizedRows& rows, std::span<const std::uint32_t> labels, std::size_t begin,
-                         std::size_t end) {
+std::string encode_block(const RowAnchors& anchors, std::span<const RowPredictor> predictors, const QuantizedRows& rows,
+                         std::span<const std::uint32_t> labels, std::size_t begin, std::size_t end) {
   std::vector<RowHeader> headers(end - begin);
   const std::vector<std::int32_t> offset_differences = subtract_offsets(anchors, rows, labels, begin, headers);
   PointTileLoader loader(anchors);
@@ -222,8 +221,8 @@ std::string encode_block(const RotatedAnchors& anchors, std::span<const RowPredi
   return bytes;
 }
 
-QuantizedRows decode_block(const RotatedAnchors& anchors, std::span<const RowPredictor> predictors,
-                           std::string_view bytes, std::span<const std::uint32_t> labels) {
+QuantizedRows decode_block(const RowAnchors& anchors, std::span<const RowPredictor> predictors, std::string_view bytes,
+                           std::span<const std::uint32_t> labels) {
   const std::size_t dimension = anchors.get_quantizer().get_dimension();
   ByteReader reader(bytes, "coded rows");
   const std::vector<RowHeader> headers = read_headers(reader, labels.size(), std::ssize(predictors));
@@ -263,9 +262,9 @@ QuantizedRows decode_block(const RotatedAnchors& anchors, std::span<const RowPre
 
 }  // namespace
 
-RowCoder::RowCoder(const RowQuantizer& quantizer, MatrixView anchors, std::string_view model)
-    : state_(std::make_shared<State>(RotatedAnchors(quantizer, anchors),
-                                     parse_row_model(model, quantizer.get_dimension()))) {}
+RowCoder::RowCoder(const RowQuantizer& quantizer, RowView anchors, std::string_view model)
+    : state_(
+          std::make_shared<State>(RowAnchors(quantizer, anchors), parse_row_model(model, quantizer.get_dimension()))) {}
 
 std::string RowCoder::encode_rows(const QuantizedRows& rows, std::span<const std::uint32_t> labels) const {
   const RowQuantizer& quantizer = state_->anchors.get_quantizer();

@@ -7,7 +7,7 @@
 #include <string>
 #include <string_view>
 
-#include "base/matrix.h"
+#include "base/row_view.h"
 #include "codec/row_quantizer.h"
 
 namespace coreset {
@@ -18,7 +18,7 @@ inline constexpr std::size_t kMaxTrainingRowCount = 49'152;
 // Returns the model of 0, 1 or 8 covariances that minimizes its own size plus that of `planned_row_count` rows like
 // `sample`. It is empty for 0 covariances. labels[row] indexes `anchors`. Any model encodes any rows. Parallel.
 std::string train_row_model(const RowQuantizer& quantizer, const QuantizedRows& sample,
-                            std::span<const std::uint32_t> labels, MatrixView anchors, std::uint64_t planned_row_count);
+                            std::span<const std::uint32_t> labels, RowView anchors, std::uint64_t planned_row_count);
 
 // Compresses quantized rows without loss, given an anchor near each, in the stored format of docs/encodings.md.
 // Immutable, cheap to copy and thread-safe; both methods are parallel.
@@ -26,7 +26,7 @@ class RowCoder {
  public:
   // `anchors` must outlive the coder, and be the same bit for bit in the encoder and the decoder. An empty `model` is
   // valid and the fastest. Throws kInvalidArgument if `model` is malformed or an anchor is not finite.
-  RowCoder(const RowQuantizer& quantizer, MatrixView anchors, std::string_view model);
+  RowCoder(const RowQuantizer& quantizer, RowView anchors, std::string_view model);
 
   // labels[row] indexes the anchors. The result has the precisions, but not the labels. A dither seed takes the bits
   // of the range of the call's seeds, at least 8.

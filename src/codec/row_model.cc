@@ -9,7 +9,7 @@
 namespace coreset {
 namespace {
 
-constexpr std::uint8_t kFormatVersion = 2;  // Version 1 is the residual model of version1/.
+constexpr std::uint8_t kFormatVersion = 2;  // Version 1 is the residual model of migration/version1/.
 
 std::vector<std::int32_t> read_codes(ByteReader& reader, std::size_t count, int max_magnitude) {
   std::vector<std::int32_t> codes = read_integers(reader, count);

@@ -32,8 +32,8 @@ struct Candidate {
 };
 
 // Returns the rotated residuals, each scaled to a mean square of 1.
-Matrix compute_residuals(const RotatedAnchors& anchors, const QuantizedRows& rows,
-                         std::span<const std::uint32_t> labels, std::span<const std::size_t> row_indexes) {
+Matrix compute_residuals(const RowAnchors& anchors, const QuantizedRows& rows, std::span<const std::uint32_t> labels,
+                         std::span<const std::size_t> row_indexes) {
   Matrix residuals(row_indexes.size(), rows.get_dimension());
   run_parallel_blocks(row_indexes.size(), 16 * kTileLaneCount, [&](std::size_t begin, std::size_t end) {
     PointTileLoader loader(anchors);
@@ -189,12 +189,13 @@ class MixtureFit {
 };
 
 // Splits the rows at the medians of three projections of their anchors, since nearby clusters have similar shapes.
-std::vector<std::uint8_t> initialize_classes(const RotatedAnchors& anchors, std::span<const std::uint32_t> labels,
+std::vector<std::uint8_t> initialize_classes(const RowAnchors& anchors, std::span<const std::uint32_t> labels,
                                              std::span<const std::size_t> row_indexes) {
+  const Float64Matrix projections = anchors.project_anchors(std::countr_zero(kMaxCovarianceCount));
   std::vector<std::pair<double, std::size_t>> keys(row_indexes.size());
   for (std::size_t index = 0; index < keys.size(); ++index) keys[index].second = index;
   for (std::size_t level = 0, group_count = 1; group_count < kMaxCovarianceCount; ++level, group_count *= 2) {
-    for (auto& [projection, index] : keys) projection = anchors.get_projection(labels[row_indexes[index]], level);
+    for (auto& [projection, index] : keys) projection = projections.get_row(labels[row_indexes[index]])[level];
     const auto get_boundary = [&](std::size_t half) { return keys.data() + half * keys.size() / (2 * group_count); };
     for (std::size_t group = 0; group < group_count; ++group) {
       std::nth_element(get_boundary(2 * group), get_boundary(2 * group + 1), get_boundary(2 * group + 2));
@@ -222,22 +223,21 @@ std::vector<std::size_t> draw_training_rows(const QuantizedRows& sample) {
 }  // namespace
 
 std::string train_row_model(const RowQuantizer& quantizer, const QuantizedRows& sample,
-                            std::span<const std::uint32_t> labels, MatrixView anchors,
-                            std::uint64_t planned_row_count) {
+                            std::span<const std::uint32_t> labels, RowView anchors, std::uint64_t planned_row_count) {
   const std::size_t dimension = quantizer.get_dimension();
   sample.check_quantizer(dimension, quantizer.get_seed());
   const std::vector<std::size_t> row_indexes = draw_training_rows(sample);
   const std::size_t held_out_count = std::max(kTileLaneCount, row_indexes.size() / 32);
   if (get_max_covariance_count(dimension) == 0 || row_indexes.size() < held_out_count + 2 * dimension) return {};
 
-  const RotatedAnchors rotated_anchors(quantizer, anchors);
-  rotated_anchors.check_labels(labels, sample.get_row_count());
-  const Matrix residuals = compute_residuals(rotated_anchors, sample, labels, row_indexes);
+  const RowAnchors row_anchors(quantizer, anchors);
+  row_anchors.check_labels(labels, sample.get_row_count());
+  const Matrix residuals = compute_residuals(row_anchors, sample, labels, row_indexes);
   const MatrixView training = residuals.get_view().slice_rows(0, row_indexes.size() - held_out_count);
   const MatrixView held_out = residuals.get_view().slice_rows(training.row_count, held_out_count);
   const auto row_count = static_cast<double>(planned_row_count);
 
-  MixtureFit fit(training, initialize_classes(rotated_anchors, labels, row_indexes));
+  MixtureFit fit(training, initialize_classes(row_anchors, labels, row_indexes));
   std::vector<Candidate> candidates{{}, evaluate_model(std::array{fit.sum_classes()}, held_out, row_count)};
   if (get_max_covariance_count(dimension) > 1 &&
       training.row_count >= kMaxCovarianceCount * kMinRowsPerMixtureDimension * dimension) {

@@ -7,25 +7,48 @@
 
 namespace coreset {
 
-RotatedAnchors::RotatedAnchors(RowQuantizer quantizer, MatrixView anchors)
-    : quantizer_(std::move(quantizer)), anchors_(anchors), magnitudes_(anchors.row_count), rotated_(anchors) {
+RowAnchors::RowAnchors(RowQuantizer quantizer, RowView anchors)
+    : quantizer_(std::move(quantizer)), anchors_(anchors), magnitudes_(anchors.row_count) {
   check_argument(anchors.dimension == quantizer_.get_dimension() || anchors.row_count == 0,
                  "cannot use anchors: dimension={}, expected {}", anchors.dimension, quantizer_.get_dimension());
-  run_parallel_blocks(anchors.row_count, kTileLaneCount, [&](std::size_t begin, std::size_t end) {
+  run_parallel_blocks(anchors.row_count, 8 * kTileLaneCount, [&](std::size_t begin, std::size_t end) {
+    Matrix buffer = anchors.make_buffer();
     for (std::size_t label = begin; label < end; ++label) {
-      const float magnitude = magnitudes_[label] = find_max_magnitude(anchors.get_row(label));
+      const float magnitude = magnitudes_[label] = find_max_magnitude(anchors.read_row(label, buffer));
       check_argument(std::isfinite(magnitude), "cannot use anchor={}: value={}, expected a finite value", label,
                      magnitude);
-      for (float& value : rotated_.get_row(label)) value = magnitude == 0 ? 0 : value / magnitude;
     }
-    RowTile<float> tile(anchors.dimension);
-    load_tile(rotated_.get_row(begin).data(), end - begin, tile);
-    quantizer_.get_rotation().rotate_tile(tile);
-    store_tile(tile, end - begin, rotated_.get_row(begin).data());
   });
 }
 
-void RotatedAnchors::check_labels(std::span<const std::uint32_t> labels, std::size_t row_count) const {
+void RowAnchors::read_unit_anchor(std::uint32_t label, std::span<float> output) const {
+  const float magnitude = magnitudes_[label];
+  if (magnitude == 0) {
+    std::ranges::fill(output, 0);
+    return;
+  }
+  anchors_.copy_row(label, output);
+  for (float& value : output) value /= magnitude;
+}
+
+Float64Matrix RowAnchors::project_anchors(std::size_t direction_count) const {
+  Float64Matrix projections(anchors_.row_count, direction_count);
+  run_parallel_blocks(anchors_.row_count, kTileLaneCount, [&](std::size_t begin, std::size_t end) {
+    Matrix rows(end - begin, anchors_.dimension);
+    for (std::size_t label = begin; label < end; ++label) read_unit_anchor(label, rows.get_row(label - begin));
+    RowTile<float> tile(anchors_.dimension);
+    load_tile(rows.get_row(0).data(), end - begin, tile);
+    quantizer_.get_rotation().rotate_tile(tile);
+    for (std::size_t label = begin; label < end; ++label) {
+      for (std::size_t direction = 0; direction < direction_count; ++direction)
+        projections.get_row(label)[direction] =
+            double{magnitudes_[label]} * tile[direction % tile.size()][label - begin];
+    }
+  });
+  return projections;
+}
+
+void RowAnchors::check_labels(std::span<const std::uint32_t> labels, std::size_t row_count) const {
   check_argument(labels.size() == row_count, "cannot code rows: label_count={}, expected row_count={}", labels.size(),
                  row_count);
   for (const std::uint32_t label : labels) {
@@ -34,13 +57,13 @@ void RotatedAnchors::check_labels(std::span<const std::uint32_t> labels, std::si
   }
 }
 
-bool RotatedAnchors::may_have_offsets(std::uint32_t label, RowPrecision precision) const {
+bool RowAnchors::may_have_offsets(std::uint32_t label, RowPrecision precision) const {
   return precision.is_exact() || !OffsetGrid(precision).is_near_origin(magnitudes_[label]);
 }
 
-void RotatedAnchors::predict_offsets(std::uint32_t label, RowPrecision precision,
-                                     std::span<std::int32_t> offsets) const {
-  const std::span<const float> anchor = anchors_.get_row(label);
+void RowAnchors::predict_offsets(std::uint32_t label, RowPrecision precision, std::span<std::int32_t> offsets) const {
+  Matrix buffer = anchors_.make_buffer();
+  const std::span<const float> anchor = anchors_.read_row(label, buffer);
   if (precision.is_exact()) {
     std::memcpy(offsets.data(), anchor.data(), anchor.size_bytes());
     return;
@@ -49,7 +72,7 @@ void RotatedAnchors::predict_offsets(std::uint32_t label, RowPrecision precision
   std::ranges::transform(anchor, offsets.begin(), [&](float value) { return grid.encode_offset(value); });
 }
 
-PointTileLoader::PointTileLoader(const RotatedAnchors& anchors)
+PointTileLoader::PointTileLoader(const RowAnchors& anchors)
     : anchors_(anchors),
       remainders_(kTileLaneCount, anchors.get_quantizer().get_dimension()),
       integers_(kTileLaneCount, remainders_.get_dimension()),
@@ -59,30 +82,25 @@ void PointTileLoader::add_row(RowPrecision precision, std::uint32_t label, std::
   const std::size_t lane = row_count_++;
   const double inverse_step = 1.0 / compute_step(precision);
   dither_keys_[lane] = compute_dither_key(anchors_.quantizer_.get_seed(), precision);
+  const std::span<float> remainders = remainders_.get_row(lane);
   if (offsets.empty() && !anchors_.may_have_offsets(label, precision)) {
-    rotated_anchors_[lane] = anchors_.rotated_.get_row(label).data();
+    anchors_.read_unit_anchor(label, remainders);
     factors_[lane] = static_cast<float>(anchors_.magnitudes_[label] * inverse_step);
     return;
   }
   // In a column where the anchor is far from the row's offset, it says nothing about the remainder.
   const OffsetGrid grid(precision);
-  const std::span<const float> anchor = anchors_.anchors_.get_row(label);
-  const std::span<float> remainders = remainders_.get_row(lane);
-  for (std::size_t column = 0; column < anchor.size(); ++column) {
-    const double remainder = anchor[column] - grid.decode_offset(offsets.empty() ? 0 : offsets[column]);
+  anchors_.anchors_.copy_row(label, remainders);
+  for (std::size_t column = 0; column < remainders.size(); ++column) {
+    const double remainder = remainders[column] - grid.decode_offset(offsets.empty() ? 0 : offsets[column]);
     remainders[column] = std::abs(remainder) < grid.get_unit() ? static_cast<float>(remainder * inverse_step) : 0;
   }
-  rotated_anchors_[lane] = remainder_rows_[lane] = remainders.data();
   factors_[lane] = 1;
 }
 
 PointTile& PointTileLoader::load_origins() {
-  if (remainder_rows_ != TileColumn<const float*>{}) {
-    load_tile(std::exchange(remainder_rows_, {}), tile_.origins);
-    anchors_.quantizer_.get_rotation().rotate_tile(tile_.origins);
-    store_tile(tile_.origins, row_count_, remainders_.get_row(0).data());
-  }
-  load_tile(std::exchange(rotated_anchors_, {}), tile_.origins);
+  load_tile(remainders_.get_row(0).data(), row_count_, tile_.origins);
+  anchors_.quantizer_.get_rotation().rotate_tile(tile_.origins);
   add_dither(factors_, dither_keys_, tile_.origins);
   tile_.row_count = std::exchange(row_count_, 0);
   return tile_;

@@ -6,23 +6,22 @@
 #include <vector>
 
 #include "base/matrix.h"
+#include "base/row_view.h"
 #include "codec/point_coder.h"
 #include "codec/row_quantizer.h"
 
 // Expresses a row's anchor in that row's lattice, which is all that the entropy coder knows about the row beforehand.
 namespace coreset {
 
-// Immutable and thread-safe.
-class RotatedAnchors {
+// Holds no copy of the anchors: each is rotated when a row needs it. Immutable and thread-safe.
+class RowAnchors {
  public:
   // `anchors` must outlive this object. Throws kInvalidArgument if a value is not finite. Parallel.
-  RotatedAnchors(RowQuantizer quantizer, MatrixView anchors);
+  RowAnchors(RowQuantizer quantizer, RowView anchors);
 
   [[nodiscard]] const RowQuantizer& get_quantizer() const { return quantizer_; }
-  // Returns the anchor's projection on a pseudorandom direction.
-  [[nodiscard]] double get_projection(std::uint32_t label, std::size_t direction) const {
-    return double{magnitudes_[label]} * rotated_.get_row(label)[direction % anchors_.dimension];
-  }
+  // Returns each anchor's projections on `direction_count` pseudorandom directions. Parallel.
+  [[nodiscard]] Float64Matrix project_anchors(std::size_t direction_count) const;
 
   // Throws kInvalidArgument unless there are `row_count` labels, and each indexes an anchor.
   void check_labels(std::span<const std::uint32_t> labels, std::size_t row_count) const;
@@ -35,16 +34,18 @@ class RotatedAnchors {
  private:
   friend class PointTileLoader;
 
+  // Writes the anchor divided by its magnitude.
+  void read_unit_anchor(std::uint32_t label, std::span<float> output) const;
+
   RowQuantizer quantizer_;
-  MatrixView anchors_;
+  RowView anchors_;
   std::vector<float> magnitudes_;  // The largest of each anchor.
-  Matrix rotated_;                 // Divided by the magnitudes.
 };
 
 // Fills one tile at a time with rows that are not exact. Not thread-safe.
 class PointTileLoader {
  public:
-  explicit PointTileLoader(const RotatedAnchors& anchors);
+  explicit PointTileLoader(const RowAnchors& anchors);
 
   // Adds a row to the next tile. Empty `offsets` mean zeros.
   void add_row(RowPrecision precision, std::uint32_t label, std::span<const std::int32_t> offsets);
@@ -56,13 +57,11 @@ class PointTileLoader {
                        std::span<const std::size_t> row_indexes);
 
  private:
-  const RotatedAnchors& anchors_;
+  const RowAnchors& anchors_;
   std::size_t row_count_ = 0;
-  TileColumn<const float*> rotated_anchors_{};
-  TileColumn<const float*> remainder_rows_{};  // Not null for rows with offsets.
   TileColumn<float> factors_{};
   TileColumn<std::uint32_t> dither_keys_{};
-  Matrix remainders_;
+  Matrix remainders_;  // Per lane, what is rotated and then multiplied by its factor.
   BasicMatrix<std::int32_t> integers_;
   PointTile tile_;
 };

@@ -55,15 +55,24 @@ QuantizedRows RowQuantizer::quantize_rows(MatrixView rows, std::span<const RowPr
 
 void RowQuantizer::dequantize_rows(const QuantizedRows& rows, MutableMatrixView output,
                                    const UnroundedRowVisitor& visit_row) const {
+  check_argument(output.row_count == rows.get_row_count(),
+                 "cannot dequantize rows: the output has row_count={}, expected {}", output.row_count,
+                 rows.get_row_count());
+  dequantize_range(rows, 0, output, visit_row);
+}
+
+void RowQuantizer::dequantize_range(const QuantizedRows& rows, std::size_t first_row, MutableMatrixView output,
+                                    const UnroundedRowVisitor& visit_row) const {
   rows.check_quantizer(dimension_, seed_);
-  check_argument(output.row_count == rows.get_row_count() && (output.dimension == dimension_ || output.row_count == 0),
-                 "cannot dequantize rows: the output has row_count={} and dimension={}, expected {} and {}",
-                 output.row_count, output.dimension, rows.get_row_count(), dimension_);
+  check_argument(
+      first_row + output.row_count <= rows.get_row_count() && (output.dimension == dimension_ || output.row_count == 0),
+      "cannot dequantize rows: the output has end_row={} and dimension={}, expected at most {} and {}",
+      first_row + output.row_count, output.dimension, rows.get_row_count(), dimension_);
   run_parallel_blocks(output.row_count, kBlockRowCount, [&](std::size_t begin, std::size_t end) {
     TileQuantizer tile_quantizer(*this);
     for (std::size_t first = begin; first < end; first += kTileLaneCount) {
-      tile_quantizer.dequantize_tile(rows, first, output.slice_rows(first, std::min(kTileLaneCount, end - first)),
-                                     visit_row);
+      tile_quantizer.dequantize_tile(rows, first_row + first,
+                                     output.slice_rows(first, std::min(kTileLaneCount, end - first)), visit_row);
     }
   });
 }

@@ -41,6 +41,9 @@ class RowQuantizer {
   // Writes finite values. `output` must have the shape of `rows`.
   void dequantize_rows(const QuantizedRows& rows, MutableMatrixView output,
                        const UnroundedRowVisitor& visit_row = {}) const;
+  // The same for as many rows from `first_row` on as `output` has. `visit_row` gets their indexes in `rows`.
+  void dequantize_range(const QuantizedRows& rows, std::size_t first_row, MutableMatrixView output,
+                        const UnroundedRowVisitor& visit_row = {}) const;
 
  private:
   std::size_t dimension_;

@@ -1,8 +1,9 @@
 find_package(Boost CONFIG REQUIRED)
 find_package(nlohmann_json CONFIG REQUIRED)
 add_coreset_library(coordinator
-  SOURCES *.cc api/*.cc leadership/*.cc lifecycle/*.cc operations/*.cc steps/*.cc relay_client/*.cc results/*.cc
-  LIBRARIES coreset_algorithm coreset_catalog coreset_formats coreset_job_store coreset_migration coreset_rpc
+  SOURCES *.cc admission/*.cc copies/*.cc leadership/*.cc lifecycle/*.cc operations/*.cc relay_client/*.cc results/*.cc
+          routes/*.cc steps/*.cc
+  LIBRARIES coreset_algorithm coreset_api coreset_catalog coreset_formats coreset_job_store coreset_migration coreset_rpc
             Boost::headers nlohmann_json::nlohmann_json
   TEST_LIBRARIES coreset_coordinator_testing)
 

@@ -1,8 +1,8 @@
 #include "coordinator/coordinator.h"
 
-#include "coordinator/api/api.h"
-#include "coordinator/api/status_page.h"
 #include "coordinator/leadership/leader_election.h"
+#include "coordinator/routes/api.h"
+#include "coordinator/routes/status_page.h"
 
 namespace coreset {
 namespace {

@@ -8,9 +8,9 @@
 #include <numeric>
 #include <thread>
 
+#include "api/job_json.h"
 #include "base/message.h"
-#include "coordinator/api/api.h"
-#include "coordinator/api/api_json.h"
+#include "coordinator/routes/api.h"
 #include "coordinator/testing/test_cluster.h"
 #include "formats/npy.h"
 #include "job_store/testing/postgresql_server.h"
@@ -47,7 +47,8 @@ bool matches_schema(const Json& document, const Json& schema, const Json& value)
     if (!schema["properties"].contains(name) || !matches_schema(document, schema["properties"][name], member))
       return false;
   }
-  return std::ranges::all_of(schema.at("required"), [&](const Json& name) { return value.contains(name); });
+  return std::ranges::all_of(schema.value("required", Json::array()),
+                             [&](const Json& name) { return value.contains(name); });
 }
 
 // Uses each path parameter's name as its value.
@@ -213,16 +214,22 @@ TEST_F(CoordinatorTest, EveryRouteIsDocumentedAndMatchesItsSchema) {
   run_derived_job("/v1/jobs/{job_id}/assign", {{"site_timeout_seconds", 600}, {"comparison_job_id", job_id}});
   call_route("GET", "/v1/jobs/{job_id}/profile.json");
   call_route("GET", "/v1/jobs/{job_id}/sites/{site}/holders/{holder}/labeling");
-  cluster.set_reachable("west/1", false);
+  for (const char* site : {"west/0", "west/1"}) cluster.set_reachable(site, false);
   for (const auto& [path, body] : std::map<std::string, Json>{
            {"/v1/jobs/{job_id}/export-labels", {{"output", "/labels/{site}"}, {"regions", {"west"}}}},
            {"/v1/operations/drop-partition", {{"before", "0"}}},
-           {"/v1/operations/ingest", {{"paths", {"/data"}}, {"sites", {"west/1"}}}}}) {
+           {"/v1/operations/ingest", {{"paths", {"/data"}}, {"sites", {"west/0"}}}}}) {
     operation_id = Json::parse(call_route("POST", path, body).body).at("operation_id");
   }
   call_route("GET", "/v1/operations/{operation_id}");
+  call_route("GET", "/v1/datasets/{dataset}/sites/{site}/holders/{holder}/operations/{operation_id}");
   call_route("POST", "/v1/operations/{operation_id}/cancel");
-  call_route("GET", "/v1/operations");
+  cluster.set_reachable("west/0", true);
+  // A running operation prevents the deletion of its dataset.
+  for (const Json listing = Json::parse(call_route("GET", "/v1/operations").body);
+       const Json& operation : listing.at("operations")) {
+    send_request("POST", "/v1/operations/" + operation.at("operation_id").get<std::string>() + "/cancel");
+  }
   job_id = Json::parse(call_route("POST", "/v1/jobs/{job_id}/rerun", {{"idempotency_key", "key"}}).body).at("job_id");
   call_route("POST", "/v1/jobs/{job_id}/cancel");
   call_route("DELETE", "/v1/jobs/{job_id}");
@@ -231,6 +238,9 @@ TEST_F(CoordinatorTest, EveryRouteIsDocumentedAndMatchesItsSchema) {
             Json::parse(R"([{"site": "west/0", "holder": "west/0"}])"));
   call_route("POST", "/v1/sites/{site}/retire", {{"undo", true}});
   EXPECT_EQ(Json::parse(call_route("GET", site_path + "/version").body).at("version").at("row_count"), 0);
+  call_route("PUT", "/v1/datasets/{dataset}/copies", {{"copy_count", 2}});
+  call_route("GET", "/v1/datasets/{dataset}/copies");
+  call_route("POST", "/v1/datasets/{dataset}/delete", {{"delete_jobs", true}});
   call_route("POST", "/v1/catalog/recover", Json::object());
 
   std::vector<std::string> documented_routes;

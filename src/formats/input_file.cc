@@ -8,10 +8,16 @@
 #include <utility>
 
 #include "base/error.h"
+#include "base/object_uri.h"
 
 namespace coreset {
 
 InputFile::InputFile(std::filesystem::path path) : path_(std::move(path)) {
+  if (is_object_uri(path_)) {
+    object_ = get_object_store().open_object(path_);
+    size_bytes_ = object_->get_size_bytes();
+    return;
+  }
   std::error_code error;
   size_bytes_ = std::filesystem::file_size(path_, error);
   check_argument(!error, "cannot open {} as a regular file: {}", path_.string(), error.message());
@@ -19,7 +25,12 @@ InputFile::InputFile(std::filesystem::path path) : path_(std::move(path)) {
 }
 
 void InputFile::read_bytes(std::uint64_t offset, std::span<std::byte> output) const {
-  if (read_file_range(descriptor_, offset, output, path_)) return;
+  if (object_ && offset <= size_bytes_ && output.size() <= size_bytes_ - offset)
+    return object_->read_bytes(offset, output);
+  if (!object_ && read_file_range(descriptor_, offset, output, path_)) {
+    if (recorder_ && offset + output.size() <= size_bytes_) recorder_->record_bytes(offset, output);
+    return;
+  }
   throw Error(ErrorCode::kInvalidArgument, "cannot read {}: the file is truncated, expected size_bytes>={}",
               path_.string(), offset + output.size());
 }

@@ -5,11 +5,14 @@
 #include <span>
 #include <string_view>
 
+#include <memory>
 #include "base/file_descriptor.h"
+#include "formats/byte_checksum.h"
+#include "formats/object_store.h"
 
 namespace coreset {
 
-// A regular file that is open for reading. Thread-safe.
+// A regular file or an object that is open for reading. Thread-safe.
 class InputFile {
  public:
   // Throws kInvalidArgument if `path` is missing or not a regular file, and kPermissionDenied if it is unreadable.
@@ -19,6 +22,19 @@ class InputFile {
 
   // Fills `output`. Throws kInvalidArgument if the file ends first, and kUnavailable on an I/O error.
   void read_bytes(std::uint64_t offset, std::span<std::byte> output) const;
+
+  // See ObjectFile. The operating system reads ahead in a local file.
+  void plan_reads(std::span<const RangeGroup> groups) const {
+    if (object_) object_->plan_reads(groups);
+  }
+
+  // Call before the first read. Has no effect on an object, whose ETag stands for its bytes.
+  void record_block_checksums() {
+    if (!object_) recorder_ = std::make_unique<BlockChecksumRecorder>(size_bytes_);
+  }
+  [[nodiscard]] std::optional<std::uint64_t> find_block_checksum(std::size_t block_index) const {
+    return recorder_ ? recorder_->find_checksum(block_index) : std::nullopt;
+  }
 
   // For a format that begins and ends with `magic`, and has its index at the end. Throws kInvalidArgument if one such
   // file follows another at `offset` or later, since the index then describes only one of them.
@@ -35,6 +51,8 @@ class InputFile {
   std::filesystem::path path_;
   std::uint64_t size_bytes_ = 0;
   FileDescriptor descriptor_;
+  std::unique_ptr<BlockChecksumRecorder> recorder_;
+  std::unique_ptr<ObjectFile> object_;  // Set instead of descriptor_ for a URI.
 };
 
 }  // namespace coreset

@@ -12,6 +12,8 @@
 
 #include "base/error.h"
 #include "base/file_descriptor.h"
+#include "base/object_uri.h"
+#include "formats/input_tree.h"
 #include "formats/row_reader.h"
 #include "formats/stale_files.h"
 
@@ -20,7 +22,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr const char* kDataFilePattern = "*.@(npy|fvecs|parquet|pq|[ct]sv?(.gz)|arrow|arrows|feather|synthetic)";
+constexpr const char* kDataFilePattern =
+    "*.@(npy|[fb]vecs|@(f|f16|[ui]8)bin|parquet|pq|[ct]sv?(.gz)|arrow|arrows|feather|synthetic)";
 // Left by archivers, file managers, and the uncommitted tasks of Hadoop, Hive and Spark.
 constexpr const char* kToolEntryPattern =
     "@(.*|~$*|__MACOSX|__pycache__|Thumbs.db|desktop.ini|lost+found|_temporary|_logs|_tmp.*|_task_tmp.*|__magic*)";
@@ -50,13 +53,18 @@ std::string_view take_number(std::string_view& text) {
   return digits;
 }
 
+bool is_empty_input(const fs::path& path) {
+  return is_input_directory(path) ? list_input_children(path).empty() : get_input_size_bytes(path) == 0;
+}
+
 // Spark and Arrow skip such a directory, and other tools read it, so the user has to decide.
-void check_holds_no_data_file(const fs::path& directory) {
-  for (const fs::directory_entry& entry : fs::recursive_directory_iterator(directory)) {
-    check_argument(!has_data_extension(entry.path()) && !entry.is_symlink(),
+void check_holds_no_data_file(const fs::path& directory, const fs::path& subdirectory) {
+  for (const fs::path& path : list_input_children(subdirectory)) {
+    check_argument(!has_data_extension(path) && !is_input_link(path),
                    "cannot read directory={}: its leading underscore marks it as hidden, but it holds path={}; rename "
                    "it without the underscore to read it, or with a leading dot to skip it",
-                   directory.string(), entry.path().string());
+                   directory.string(), path.string());
+    if (is_input_directory(path)) check_holds_no_data_file(directory, path);
   }
 }
 
@@ -71,14 +79,14 @@ void check_holds_no_data_file(const fs::path& directory) {
 // Hadoop's committer moves files into place one by one, in its version 2 as each task ends, and writes _SUCCESS last.
 // An appending job leaves the earlier _SUCCESS, and both entries are above the KEY=VALUE directories of a table.
 void check_write_is_committed(const fs::path& directory, std::span<const fs::path> files) {
-  for (fs::path table = fs::canonical(directory);; table = table.parent_path()) {
+  for (fs::path table = get_canonical_input(directory);; table = get_parent_input(table)) {
     const fs::path staging_directory = table / "_temporary";
     const fs::path marker = table / "_SUCCESS";
     const auto is_uncommitted = [&](const fs::path& file) {
-      return fs::last_write_time(file) > fs::last_write_time(marker);
+      return get_input_modification_time_ns(file) > get_input_modification_time_ns(marker);
     };
-    if (fs::is_directory(staging_directory) && !fs::is_empty(staging_directory) &&
-        (!fs::exists(marker) || std::ranges::any_of(files, is_uncommitted))) {
+    if (is_input_directory(staging_directory) && !is_empty_input(staging_directory) &&
+        (!is_input_present(marker) || std::ranges::any_of(files, is_uncommitted))) {
       refuse_unfinished_write(directory, "_SUCCESS file as recent as its data", staging_directory);
     }
     if (!matches_pattern(table, "*=*")) return;
@@ -86,17 +94,19 @@ void check_write_is_committed(const fs::path& directory, std::span<const fs::pat
 }
 
 DirectoryListing list_entries(const fs::path& directory) {
+  const std::vector<fs::path> children = list_input_children(directory);
   check_directory_is_not_table(directory);
   DirectoryListing listing;
-  for (const fs::directory_entry& entry : fs::directory_iterator(directory)) {
-    const fs::path& path = entry.path();
+  for (const fs::path& path : children) {
     if (matches_pattern(path, kToolEntryPattern)) continue;
     // A link to an unmounted disk must not pass for a file that is ignored.
-    check_argument(entry.exists(), "cannot read path={}: it is a broken symbolic link", path.string());
-    if (!entry.is_directory()) {
+    const fs::file_type type = get_input_type(path);
+    check_argument(type != fs::file_type::not_found, "cannot read path={}: it is a broken symbolic link",
+                   path.string());
+    if (type != fs::file_type::directory) {
       if (has_data_extension(path) || !matches_pattern(path, kCompanionFilePattern)) listing.files.push_back(path);
     } else if (matches_pattern(path, "_!(*=*)")) {
-      check_holds_no_data_file(path);
+      check_holds_no_data_file(path, path);
     } else {
       listing.directories.push_back(path);
     }
@@ -108,11 +118,11 @@ DirectoryListing list_entries(const fs::path& directory) {
 }
 
 // An input whose files are all uncommitted must not pass for one without rows, for which no job waits.
-void check_has_no_staging_directory(const fs::path& root) {
-  for (const fs::directory_entry& entry :
-       fs::recursive_directory_iterator(root, fs::directory_options::skip_permission_denied)) {
-    if (matches_pattern(entry.path(), kStagingDirectoryPattern) && !fs::is_empty(entry.path()))
-      refuse_unfinished_write(root, "committed file", entry.path());
+void check_has_no_staging_directory(const fs::path& root, const fs::path& directory) {
+  for (const fs::path& path : list_readable_children(directory)) {
+    if (matches_pattern(path, kStagingDirectoryPattern) && !is_empty_input(path))
+      refuse_unfinished_write(root, "committed file", path);
+    if (!is_input_link(path) && is_input_directory(path)) check_has_no_staging_directory(root, path);
   }
 }
 
@@ -124,17 +134,17 @@ std::vector<fs::path> list_directory_tree(const fs::path& root, const fs::path& 
   for (std::deque<fs::path> pending = {root}; !pending.empty();) {
     const fs::path path = std::move(pending.front());
     pending.pop_front();
-    if (!visited_paths.insert(fs::canonical(path)).second) continue;
-    if (!fs::is_directory(path)) {
+    if (!visited_paths.insert(get_canonical_input(path)).second) continue;
+    if (get_input_type(path) != fs::file_type::directory) {
       files.push_back(path);
       continue;
     }
     DirectoryListing listing = list_entries(path);
     listing.files.append_range(listing.directories);
     for (const fs::path& entry : listing.files)
-      fs::is_symlink(entry) ? pending.push_back(entry) : pending.push_front(entry);
+      is_input_link(entry) ? pending.push_back(entry) : pending.push_front(entry);
   }
-  if (files.empty()) check_has_no_staging_directory(root);
+  if (files.empty()) check_has_no_staging_directory(root, root);
   std::ranges::sort(files, [](const fs::path& left, const fs::path& right) {
     return std::ranges::lexicographical_compare(left, right, precedes_naturally, &fs::path::native, &fs::path::native);
   });
@@ -181,7 +191,7 @@ std::vector<std::vector<fs::path>> list_files_by_path(std::span<const fs::path> 
     std::vector<std::vector<fs::path>> lists;
     std::vector<fs::path> directory_files;
     for (const fs::path& path : paths) {
-      const bool is_directory = fs::is_directory(path);
+      const bool is_directory = get_input_type(path) == fs::file_type::directory;
       lists.push_back(is_directory ? list_directory_tree(path, excluded_directory) : std::vector{path});
       if (is_directory) directory_files.append_range(lists.back());
     }
@@ -198,15 +208,19 @@ std::vector<fs::path> list_input_files(std::span<const fs::path> paths, const fs
 }
 
 void check_files_are_distinct(std::span<const fs::path> files) {
-  std::map<std::pair<dev_t, ino_t>, const fs::path*> first_paths;
+  std::map<std::tuple<dev_t, ino_t, std::string_view>, const fs::path*> first_paths;
   for (const fs::path& path : files) {
     struct stat status{};
-    if (path != kStandardInputPath) {
+    const std::string_view uri = is_object_uri(path) ? std::string_view(path.native()) : "";
+    if (!uri.empty()) {
+      check_argument(get_input_type(path) == fs::file_type::regular,
+                     "cannot read path={}: no object has that key or prefix", uri);
+    } else if (path != kStandardInputPath) {
       const bool has_status = ::stat(path.c_str(), &status) == 0;
       check_argument(has_status && S_ISREG(status.st_mode), "cannot read path={}: {}; expected a regular file",
                      path.string(), has_status ? "it is not a regular file" : describe_errno());
     }
-    const auto [position, is_new] = first_paths.emplace(std::pair(status.st_dev, status.st_ino), &path);
+    const auto [position, is_new] = first_paths.emplace(std::tuple(status.st_dev, status.st_ino, uri), &path);
     check_argument(is_new,
                    "cannot read path={}: the file is named twice, first as path={}, so its rows would count twice",
                    path.string(), position->second->string());

@@ -1,6 +1,5 @@
 #include "formats/npy_reader.h"
 
-#include "formats/npy_header.h"
 #include "formats/validating_reader.h"
 
 namespace coreset {
@@ -16,12 +15,19 @@ class NpyReader final : public ValidatingReader {
             NpyHeader header)
       : ValidatingReader(path, options), file_(std::move(file)), header_(std::move(header)) {
     set_columns(header_.column_count);
+    if (!header_.is_fortran_order) return;
+    RangeGroup columns;
+    const std::uint64_t size_bytes = header_.row_count * sizeof(T);
+    for (std::uint64_t column = 0; column < header_.column_count; ++column)
+      columns.push_back({header_.data_offset_bytes + column * size_bytes, size_bytes});
+    file_->plan_reads({&columns, 1});
   }
 
   [[nodiscard]] std::optional<FlatLayout> get_flat_layout() const override {
-    if (!std::is_same_v<T, float> || header_.is_big_endian || header_.is_fortran_order) return std::nullopt;
-    if (get_options().skip_invalid_rows) return std::nullopt;
-    return FlatLayout{get_path(), header_.data_offset_bytes, get_dimension() * sizeof(float), header_.row_count};
+    constexpr std::optional<ValueType> kType = find_value_type<T>();
+    if (!kType || header_.is_big_endian || header_.is_fortran_order || get_options().skip_invalid_rows)
+      return std::nullopt;
+    return FlatLayout{get_path(), header_.data_offset_bytes, get_dimension() * sizeof(T), header_.row_count, *kType};
   }
 
   [[nodiscard]] std::optional<std::vector<std::uint64_t>> get_row_group_sizes() const override {
@@ -81,6 +87,11 @@ class NpyReader final : public ValidatingReader {
 std::unique_ptr<RowReader> open_npy_reader(const std::filesystem::path& path, const ReaderOptions& options) {
   auto file = std::make_unique<InputFile>(path);
   const NpyHeader header = read_npy_header(*file, path);
+  return open_array_reader(path, options, std::move(file), header);
+}
+
+std::unique_ptr<RowReader> open_array_reader(const std::filesystem::path& path, const ReaderOptions& options,
+                                             std::unique_ptr<InputFile> file, const NpyHeader& header) {
   std::unique_ptr<RowReader> reader;
   visit_npy_type(header.type_code, [&]<typename T>(T /*value*/) {
     reader = std::make_unique<NpyReader<T>>(path, options, std::move(file), header);

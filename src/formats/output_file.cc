@@ -97,12 +97,13 @@ void OutputFile::append_bytes(std::string_view bytes) {
   check_success(bytes.empty() || std::fwrite(bytes.data(), bytes.size(), 1, stream_) == 1);
 }
 
-void OutputFile::commit(Durability durability) {
+void OutputFile::commit(Durability durability, const std::function<void()>& check_before_rename) {
   if (durability == Durability::kSynced && !temporary_path_.empty()) {
     check_success(std::fflush(stream_) == 0 && ::fsync(::fileno(stream_)) == 0);
   }
   check_success(std::fclose(std::exchange(stream_, nullptr)) == 0);
   if (temporary_path_.empty()) return;
+  if (check_before_rename) check_before_rename();
   check_success(std::rename(temporary_path_.c_str(), target_path_.c_str()) == 0);
   temporary_path_.clear();
   if (durability == Durability::kUnsynced) return;

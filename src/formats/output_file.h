@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <cstdio>
 #include <filesystem>
+#include <functional>
 #include <optional>
 #include <string_view>
 
@@ -29,7 +30,8 @@ class OutputFile {
   OutputFile& operator=(const OutputFile&) = delete;
 
   void append_bytes(std::string_view bytes);
-  void commit(Durability durability = Durability::kSynced);
+  // Calls `check_before_rename`, if set, after the slow steps. If it throws, `path` is unchanged.
+  void commit(Durability durability = Durability::kSynced, const std::function<void()>& check_before_rename = {});
 
  private:
   void discard_file();

@@ -11,8 +11,18 @@
 
 #include "base/error.h"
 #include "base/matrix.h"
+#include "base/value_type.h"
 
 namespace coreset {
+
+// A column of a Delta Lake or Iceberg table, whose data files may have been written under an earlier schema.
+struct ColumnMapping {
+  std::string name;
+  // Identifies the column in a file that has field IDs.
+  std::optional<std::int32_t> field_id;
+  // Its possible names in any other file.
+  std::vector<std::string> stored_names;
+};
 
 struct ReaderOptions {
   // Tables: one vector column, or one column per feature. Empty selects the only vector column, or else every column
@@ -44,6 +54,8 @@ struct ReaderOptions {
   bool is_ingested = false;
   // CSV without a header: reordered columns keep their generated names. Set only if all files get the same options.
   bool names_reordered_columns = false;
+  // Parquet. If not empty, a file must have these columns, and the options above name no others.
+  std::vector<ColumnMapping> table_columns;
   // Tables: receives the names of each file's features, possibly on several threads at once.
   std::function<void(const std::vector<std::string>&)> report_features;
 };
@@ -61,12 +73,13 @@ struct RowBatch {
   std::vector<std::uint64_t> file_row_indexes;
 };
 
-// The position of little-endian float32 rows in a file. Row i starts at offset_bytes + i * row_stride_bytes.
+// The position of little-endian rows in a file. Row i starts at offset_bytes + i * row_stride_bytes.
 struct FlatLayout {
   std::filesystem::path path;
   std::uint64_t offset_bytes = 0;
   std::uint64_t row_stride_bytes = 0;
   std::uint64_t row_count = 0;
+  ValueType value_type = ValueType::kFloat32;
 };
 
 // Reads one file from start to end with bounded memory. Not thread-safe.
@@ -116,6 +129,11 @@ class RowReader {
   virtual bool try_read_valid_rows(std::span<const std::uint64_t> /*row_indexes*/, MutableMatrixView /*output*/,
                                    std::span<const double> /*origin*/) {
     return false;
+  }
+
+  // Set if the reader has seen that whole block of its file; see formats/byte_checksum.h. Thread-safe.
+  [[nodiscard]] virtual std::optional<std::uint64_t> find_block_checksum(std::size_t /*block_index*/) const {
+    return std::nullopt;
   }
 
   // Set if the file can be registered without a copy, which is never so under skip_invalid_rows. The values have not

@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "base/error.h"
+#include "formats/input_tree.h"
 
 namespace coreset {
 namespace {
@@ -41,9 +42,8 @@ bool matches_pattern(const fs::path& path, const char* pattern) {
 // A missing or unreadable directory has no entries: an ancestor need not be readable.
 std::vector<std::string> list_matching_names(const fs::path& directory, const char* pattern) {
   std::vector<std::string> names;
-  std::error_code ignored;
-  for (const fs::directory_entry& entry : fs::directory_iterator(directory, ignored)) {
-    if (matches_pattern(entry.path(), pattern)) names.push_back(entry.path().filename());
+  for (const fs::path& path : list_readable_children(directory)) {
+    if (matches_pattern(path, pattern)) names.push_back(path.filename());
   }
   return names;
 }
@@ -51,7 +51,8 @@ std::vector<std::string> list_matching_names(const fs::path& directory, const ch
 [[noreturn]] void refuse_table(const fs::path& directory, std::string_view format_name) {
   throw Error(ErrorCode::kInvalidArgument,
               "cannot read directory={}: it is a table in the {} format, whose files include superseded and deleted "
-              "rows; read it with that format's library and pass it as an Arrow stream, or export it to plain Parquet",
+              "rows; pass a Delta or Iceberg table to Python's ingest_table, or read it with its own library and pass "
+              "it as an Arrow stream",
               directory.string(), format_name);
 }
 
@@ -62,7 +63,7 @@ void check_single_databricks_write(const fs::path& directory) {
     transaction_ids.insert(name.substr(name.rfind('_')));
   }
   if (transaction_ids.size() > 1) refuse_table(directory, "Databricks transactional commit");
-  if (transaction_ids.empty() || fs::exists(directory / ("_committed" + *transaction_ids.begin()))) return;
+  if (transaction_ids.empty() || is_input_present(directory / ("_committed" + *transaction_ids.begin()))) return;
   throw Error(ErrorCode::kUnavailable, "cannot read directory={0}: it has _started{1} but no _committed{1}",
               directory.string(), *transaction_ids.begin());
 }
@@ -71,8 +72,7 @@ void check_single_databricks_write(const fs::path& directory) {
 
 void check_directory_is_not_table(const fs::path& directory) {
   for (const TableMarker& marker : kTableMarkers) {
-    std::error_code ignored;
-    if (!fs::is_directory(directory / marker.subdirectory, ignored)) continue;
+    if (!is_input_directory(directory / marker.subdirectory)) continue;
     if (marker.entry_pattern == nullptr ||
         !list_matching_names(directory / marker.subdirectory, marker.entry_pattern).empty()) {
       refuse_table(directory, marker.format_name);
@@ -85,12 +85,12 @@ void check_files_are_outside_tables(std::span<const fs::path> files) {
   std::set<fs::path> checked_ancestors;
   for (const fs::path& file : files) {
     if (file.extension() != ".parquet") continue;
-    const fs::path parent = fs::canonical(file).parent_path();
+    const fs::path parent = get_canonical_input(file).parent_path();
     if (matches_pattern(file, "ducklake-*")) refuse_table(parent, "DuckLake");
     if (!checked_parents.insert(parent).second) continue;
     if (matches_pattern(parent, "@(base|delta|delete_delta)_000+([0-9_v])")) refuse_table(parent, "Hive ACID");
     check_single_databricks_write(parent);
-    for (fs::path ancestor = parent; checked_ancestors.insert(ancestor).second; ancestor = ancestor.parent_path()) {
+    for (fs::path ancestor = parent; checked_ancestors.insert(ancestor).second; ancestor = get_parent_input(ancestor)) {
       check_directory_is_not_table(ancestor);
     }
   }

@@ -99,6 +99,12 @@ void ValidatingReader::reject_row(std::size_t batch_row_index, std::string_view 
   if (!first_rejection_ || batch_row_index < first_rejection_->first) first_rejection_.emplace(batch_row_index, reason);
 }
 
+void ValidatingReader::skip_all_rows(std::uint64_t row_count, std::string_view reason) {
+  skipped_row_count_ = row_count;
+  skipped_row_description_ = fmt::format("{}: {}", describe_row(0), reason);
+  end_row_index_ = next_row_index_;
+}
+
 void ValidatingReader::reject_non_finite_rows(MatrixView rows) {
   if (!first_rejection_ && are_all_finite(rows.get_values())) return;
   for (std::size_t row = 0; row < rows.row_count; ++row) {

@@ -65,6 +65,8 @@ class ValidatingReader : public RowReader {
 
   // Marks a row of the current batch as invalid. Its values need not be stored.
   void reject_row(std::size_t batch_row_index, std::string_view reason);
+  // With skip_invalid_rows, and before the first batch: skips the whole file, which then reads as an empty one.
+  void skip_all_rows(std::uint64_t row_count, std::string_view reason);
   [[nodiscard]] bool is_row_rejected(std::size_t batch_row_index) const { return is_rejected_[batch_row_index]; }
 
   template <typename... Arguments>
@@ -127,6 +129,12 @@ void ValidatingReader::store_values(RowBatch& batch, std::span<const T> values, 
                                     std::size_t stride) {
   constexpr bool kIsExact = sizeof(T) <= 2 || std::is_same_v<T, float>;
   const std::span<float> output = batch.rows.get_mutable_view().get_values();
+  // The compiler does not vectorize this conversion.
+  if (std::is_same_v<T, _Float16> && stride == 1) {
+    widen_values(ValueType::kFloat16, reinterpret_cast<const char*>(values.data()),
+                 output.subspan(offset, values.size()));
+    return;
+  }
   if (!kIsExact && rounding_errors_.empty()) rounding_errors_.assign(output.size(), 0.0);
   double* const errors = rounding_errors_.data();
   const auto store_all = [&](auto step) {

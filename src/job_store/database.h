@@ -108,6 +108,9 @@ class Database {
   // Restores the space that is reserved for Access::kReservedWrite. Throws kResourceExhausted while the disk is full.
   virtual void reserve_space() {}
 
+  // Returns the space that further values may take, or nothing if the back end cannot tell.
+  [[nodiscard]] virtual std::optional<std::uint64_t> get_free_bytes() { return std::nullopt; }
+
   // Removes the copies of deleted values from the write-ahead log, if the back end controls it.
   virtual void truncate_log() {}
 };

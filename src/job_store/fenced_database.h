@@ -28,6 +28,7 @@ class FencedDatabase {
   // Likewise, but returns rows only once no failover can undo them. Do not call it within a write transaction.
   [[nodiscard]] std::vector<SqlRow> run_durable_query(const std::string& statement,
                                                       const SqlParameters& parameters = {}) const;
+  [[nodiscard]] std::optional<std::uint64_t> get_free_bytes() const { return database_.get_free_bytes(); }
   void truncate_log() const { database_.truncate_log(); }
 
  private:

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <boost/algorithm/string/case_conv.hpp>
+#include <limits>
 #include <ranges>
 
 #include "base/error.h"
@@ -59,6 +60,7 @@ proto::JobRecord JobStore::insert_job(proto::JobRecord record, const std::map<st
          specification.parameters().dataset(), std::int64_t{record.state()},
          std::int64_t{specification.parameters().kind()}, std::int64_t{is_final_state(record.state())},
          std::int64_t{record.is_released()}, record.finish_unix_ms()});
+    write_job_outline(transaction, record, compute_sql_checksum(value));
     if (is_final_state(record.state())) return;
     BlobTables tables(database_.get_dialect(), transaction, specification.job_id());
     tables.create_chunk_table();
@@ -92,6 +94,7 @@ proto::JobRecord JobStore::update_job(const std::string& job_id, const std::func
         " finish_unix_ms = $7 WHERE job_id = $1",
         {job_id, std::int64_t{is_final_state(record.state())}, std::int64_t{record.is_released()},
          compute_sql_checksum(value), SqlBytes{value}, std::int64_t{record.state()}, record.finish_unix_ms()});
+    write_job_outline(transaction, record, compute_sql_checksum(value));
   };
   database_.run_write_transaction(update_row, Access::kReservedWrite);
   return record;
@@ -148,6 +151,30 @@ void JobStore::visit_jobs(std::int64_t before_sequence, const std::function<bool
     for (proto::JobRecord& record : records) {
       before_sequence = static_cast<std::int64_t>(record.sequence());
       if (!visit_job(std::move(record))) return;
+    }
+  }
+}
+
+void JobStore::visit_job_outlines(const std::function<void(const proto::JobRecord&)>& visit_outline) {
+  constexpr std::int64_t kPageOutlineCount = 1024;
+  const std::string statement =
+      "SELECT jobs.job_id, COALESCE(job_outlines.checksum, 0), COALESCE(job_outlines.value, $3), sequence FROM jobs"
+      " LEFT JOIN job_outlines ON job_outlines.job_id = jobs.job_id AND record_checksum = jobs.checksum"
+      " WHERE sequence < $1 ORDER BY sequence DESC LIMIT $2";
+  std::int64_t before_sequence = std::numeric_limits<std::int64_t>::max();
+  for (bool has_more = true; has_more;) {
+    const auto rows = database_.run_durable_query(statement, {before_sequence, kPageOutlineCount, SqlBytes{"none"}});
+    has_more = std::ssize(rows) == kPageOutlineCount;
+    for (const SqlRow& row : rows) {
+      before_sequence = row.get_integer(3);
+      proto::JobRecord outline;
+      try {
+        outline = parse_stored_message<proto::JobRecord>(row);
+      } catch (const Error&) {
+        // The outline is missing, stale or damaged.
+        outline = make_job_outline(list_jobs(before_sequence + 1, 1).at(0));
+      }
+      visit_outline(outline);
     }
   }
 }

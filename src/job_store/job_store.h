@@ -34,6 +34,7 @@ class JobStore {
   JobStore(Database& database, std::uint64_t epoch) : database_(database, epoch) {}
 
   [[nodiscard]] std::uint64_t get_epoch() const { return database_.get_epoch(); }
+  [[nodiscard]] std::optional<std::uint64_t> get_free_bytes() const { return database_.get_free_bytes(); }
 
   // Stores a new job and returns it with its sequence number. Its job_id must be unused. `blobs` are stored
   // atomically with it. If an earlier job retains its idempotency_key, stores nothing and returns that job.
@@ -54,6 +55,9 @@ class JobStore {
   // Passes those jobs to `visit_job` until it returns false. Reads them in pages, each in its own transaction.
   void visit_jobs(std::int64_t before_sequence, const std::function<bool(proto::JobRecord)>& visit_job,
                   const std::string& search_text = "");
+  // Passes make_job_outline of every job to `visit_outline`, newest first. Reads a record only if its stored outline is
+  // unusable.
+  void visit_job_outlines(const std::function<void(const proto::JobRecord&)>& visit_outline);
   // Includes the deleted jobs. Reads no record.
   [[nodiscard]] std::set<std::string> list_job_ids();
   // Maps each dataset to the Unix time in milliseconds at which a cluster job on it was last done.

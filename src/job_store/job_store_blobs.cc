@@ -174,8 +174,9 @@ void JobStore::delete_checkpoints(const std::string& job_id) {
   if (is_damaged_job(record)) return;
 
   const bool is_done = record.state() == proto::JOB_STATE_DONE;
+  const std::set<std::string_view> result_keys(std::from_range, record.result().blob_keys());
   delete_blobs(job_id, [&](const std::string& key) {
-    return is_done ? std::ranges::contains(record.result().blob_keys(), key) : key.starts_with(kCachedBlobPrefix);
+    return is_done ? result_keys.contains(key) : key.starts_with(kCachedBlobPrefix);
   });
   const proto::JobParameters& parameters = record.specification().parameters();
   if (parameters.kind() != proto::JOB_KIND_CLUSTER) return;

@@ -253,7 +253,13 @@ TEST_P(BlobTest, LinksAndReadsDuringThePurgeOfTheirSourceSeeWholeValues) {
       EXPECT_TRUE(store->load_blob(job_id, key) ==
                   (linked_keys.contains(key) ? std::optional(make_value(100'000, key)) : std::nullopt));
     }
-    purge.get();
+    try {
+      purge.get();
+    } catch (const Error& error) {
+      // A slow reader prevents the truncation of SQLite's log, and the coordinator then repeats this step.
+      ASSERT_THAT(error.what(), testing::HasSubstr("it has a reader"));
+      store->delete_checkpoints(std::to_string(night - 1));
+    }
     commit_job(job_id);
   }
 }

@@ -193,10 +193,53 @@ TEST_P(JobStoreTest, EpochRisesAfterRestoreFromBackupAndAfterClockStepsBack) {
   EXPECT_EQ(acquire_lease(*database, "first", 0ms).epoch, kFutureEpoch + 1);
 }
 
+TEST_P(JobStoreTest, OutlinesAreMigratedAndUpdatedAndReplaceTheRecordsUnlessUnusable) {
+  for (const char* job_id : {"a", "b", "c"}) {
+    proto::JobRecord record = make_record(job_id);
+    for (int site = 0; site < 100; ++site) record.mutable_versions()->add_versions()->set_row_count(2);
+    store->insert_job(record);
+  }
+  run_statement("DROP TABLE job_outlines");
+  run_statement("UPDATE schema_version SET version = 7");
+  restart_leader();
+  store->update_job("c", [](proto::JobRecord& record) { record.mutable_versions()->add_versions()->set_row_count(1); });
+  const auto list_row_counts = [&] {
+    std::vector<std::uint64_t> row_counts;
+    store->visit_job_outlines([&](const proto::JobRecord& outline) {
+      row_counts.push_back(is_damaged_job(outline) ? 0 : outline.versions().versions(0).row_count());
+    });
+    return row_counts;
+  };
+  run_statement("UPDATE job_outlines SET checksum = 0 WHERE job_id = 'b'");
+  EXPECT_THAT(list_row_counts(), testing::ElementsAre(201, 200, 200));
+  // Only a job whose record is read appears damaged.
+  run_statement("UPDATE jobs SET value = $1", {SqlBytes{"damaged"}});
+  EXPECT_THAT(list_row_counts(), testing::ElementsAre(201, 0, 200));
+  run_statement("UPDATE jobs SET checksum = 0 WHERE job_id = 'a'");
+  EXPECT_THAT(list_row_counts(), testing::ElementsAre(201, 0, 0));
+}
+
+TEST_P(JobStoreTest, OutlinesSpanSeveralPages) {
+  constexpr int kJobCount = 1030;
+  database->run_transaction(Access::kWrite, [&](Transaction& transaction) {
+    for (int sequence = 1; sequence <= kJobCount; ++sequence) {
+      const std::string job_id = std::to_string(sequence);
+      transaction.execute_deferred("INSERT INTO jobs VALUES ($1, $2, NULL, 1, 1, 0, $3, '', 0, 0, 0)",
+                                   {job_id, sequence, SqlBytes{"unread"}});
+      write_job_outline(transaction, make_record(job_id), 0);
+    }
+  });
+  int expected_sequence = kJobCount;
+  store->visit_job_outlines([&](const proto::JobRecord& outline) {
+    EXPECT_EQ(outline.specification().job_id(), std::to_string(expected_sequence--));
+  });
+  EXPECT_EQ(expected_sequence, 0);
+}
+
 TEST_P(JobStoreTest, UnknownSchemaVersionIsRefused) {
   run_statement("UPDATE schema_version SET version = 99");
   EXPECT_THAT([&] { return acquire_lease(*database, "first", 1h); },
-              throws_error(ErrorCode::kConflict, "schema_version=99, expected at most 7"));
+              throws_error(ErrorCode::kConflict, "schema_version=99, expected at most 8"));
 }
 
 TEST_P(PostgresqlJobStoreTest, ExactlyOneOfConcurrentCoordinatorsLeadsANewStore) {

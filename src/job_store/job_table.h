@@ -17,7 +17,16 @@ inline bool is_final_state(proto::JobState state) { return state >= proto::JOB_S
 [[nodiscard]] proto::JobRecord parse_job(const SqlRow& row);
 [[nodiscard]] bool is_damaged_job(const proto::JobRecord& record);
 
+// Returns `record` without the fields that grow with the number of sites, centers or columns. Its regions have no
+// sites, its versions are one entry with the total row count, and its result has only coreset_job_id.
+[[nodiscard]] proto::JobRecord make_job_outline(proto::JobRecord record);
+
+// The table `job_outlines` has each job's outline, and the checksum of the record from which that was made.
+void write_job_outline(Transaction& transaction, const proto::JobRecord& record, std::int64_t record_checksum);
+
 // Adds the columns `dataset`, `state`, `kind` and `finish_unix_ms`.
 void migrate_jobs_to_version_2(Transaction& transaction);
+// Adds the table `job_outlines`.
+void migrate_jobs_to_version_8(Transaction& transaction);
 
 }  // namespace coreset

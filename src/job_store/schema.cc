@@ -42,10 +42,14 @@ void migrate_to_version_7(const SqlDialect& /*dialect*/, Transaction& transactio
   BlobTables::migrate_to_version_7(transaction);
 }
 
+void migrate_to_version_8(const SqlDialect& /*dialect*/, Transaction& transaction) {
+  migrate_jobs_to_version_8(transaction);
+}
+
 // Element i converts version i to version i + 1. A table whose rows are updated or deleted needs a primary key, since a
 // PostgreSQL publication may include it.
-constexpr std::array kMigrations = {create_version_1, migrate_to_version_2, keep_tables,         keep_tables,
-                                    keep_tables,      keep_tables,          migrate_to_version_7};
+constexpr std::array kMigrations = {create_version_1, migrate_to_version_2, keep_tables,          keep_tables,
+                                    keep_tables,      keep_tables,          migrate_to_version_7, migrate_to_version_8};
 static_assert(kMigrations.size() == kSchemaVersion);
 
 }  // namespace

@@ -82,6 +82,13 @@ class SqliteDatabase final : public Database {
     reserve_.check_free_space(kMinFreeSizeBytes);
   }
 
+  // A full disk empties the log, and the reserve holds the space of the log's new pages.
+  std::optional<std::uint64_t> get_free_bytes() override {
+    std::error_code error;
+    const std::uint64_t size_bytes = std::filesystem::space(path_, error).available;
+    return error ? std::nullopt : std::optional(size_bytes + get_log_size());
+  }
+
   void truncate_log() override {
     if (run_checkpoint(kReserveSizeBytes)) return;
     throw Error(ErrorCode::kUnavailable, "cannot truncate the job store's log (path={}): it has a reader", path_);

@@ -17,7 +17,7 @@
 #include "migration/job_store_import.h"
 #include "storage/file_system/memory/memory_file_system.h"
 #include "storage/file_system/temporary_directory.h"
-#include "storage/partitions/segment_store.h"
+#include "storage/store/segment_store.h"
 
 namespace coreset {
 

@@ -112,7 +112,8 @@ void keep_segment_ids(WeightedPoints rows, Float64Matrix initial_centers, std::s
     earlier.centers_if_standardized = Float64Matrix(options.initial_centers);
     translate_rows(earlier.centers_if_standardized, origin, -1);
   }
-  SegmentMatching matching = match_segments(std::move(rows), std::move(earlier), fit.model.centers);
+  SegmentMatching matching =
+      match_segments({std::move(rows.points), std::move(rows.weights)}, std::move(earlier), fit.model.centers);
   fit.model.centers = gather_rows<double>(fit.model.centers, matching.order);
   fit.relocated_ids = std::move(matching.relocated_ids);
   if (matching.mismatch) fit.segment_warning = describe_mismatch(*matching.mismatch, options.feature_names, true);

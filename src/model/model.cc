@@ -93,6 +93,12 @@ void write_model(const std::filesystem::path& path, const Model& model) {
 }
 
 Model read_model(const std::filesystem::path& path) {
+  std::error_code ignored_error;
+  check_argument(std::filesystem::exists(path, ignored_error) ||
+                     !std::filesystem::exists(path.parent_path() / kParentIdsFile, ignored_error),
+                 "cannot read model={}: a nested job has none; predict with the model of its source job, and map each "
+                 "label through {}",
+                 path.string(), kParentIdsFile);
   const InputFile file(path);
   check_argument(
       std::ranges::equal(file.read_value<std::array<char, kMagic.size()>>(0), kMagic),

@@ -10,6 +10,9 @@
 
 namespace coreset {
 
+// In an output directory, this file replaces the model of a nested job, whose centers do not define its segments.
+inline constexpr const char* kParentIdsFile = "parent_ids.npy";
+
 // All that labeling new rows needs. It holds no rows.
 struct Model {
   Float64Matrix centers;

@@ -3,8 +3,8 @@
 #include <optional>
 #include <utility>
 
-#include "algorithm/coreset/coreset_part.h"
-#include "algorithm/sampling/cell_factors.h"
+#include "algorithm/coreset/explained_share.h"
+#include "algorithm/reservoir/cell_factors.h"
 #include "base/error.h"
 #include "base/random.h"
 #include "relay/sample_handlers.h"
@@ -12,34 +12,19 @@
 
 namespace coreset {
 
-namespace {
-
-Anchors copy_anchors(const RegionSample& sample) {
-  return {sample.anchors, {sample.reservoir.anchor_labels, sample.reservoir.anchor_costs}};
-}
-
-}  // namespace
-
 struct AnchorState {
   std::optional<AnchoredReservoir> anchored;
 };
 
-AnchoredReservoir::AnchoredReservoir(RegionSample& region_sample, const proto::CellFactors& cell_factors,
-                                     Matrix centers)
+AnchoredReservoir::AnchoredReservoir(RegionSample& region_sample, const proto::CellFactors& cell_factors)
     : sample(region_sample),
       reservoir(sample.reservoir),
-      initial_centers(std::move(centers)),
-      anchors(copy_anchors(sample)),
-      selector(
-          reservoir,
-          {std::from_range, std::exchange(region_sample.reservoir.weights,
-                                          Buffer<double>(std::from_range, rescale_weights(reservoir, cell_factors)))},
-          anchors) {}
+      base_weights(std::exchange(region_sample.reservoir.weights, rescale_weights(sample.reservoir, cell_factors))),
+      selector(reservoir, base_weights, sample.anchors.get_row_count()) {}
 
 proto::CoresetOutcome forecast_coreset(const RegionSample& sample, const proto::RegionHeader& header) {
   if (sample.reservoir.weights.empty()) return {};
-  const Anchors anchors = copy_anchors(sample);
-  return CoresetSelector(sample.reservoir, {std::from_range, sample.reservoir.weights}, anchors)
+  return CoresetSelector(sample.reservoir, sample.reservoir.weights, sample.anchors.get_row_count())
       .forecast_outcome(header);
 }
 
@@ -49,12 +34,7 @@ AnchoredReservoir& get_anchored_reservoir(StepContext& context) {
   if (state->anchored) return *state->anchored;
   RegionSample& sample = collect_sample(context);
   check_argument(!sample.reservoir.weights.empty(), "cannot use anchors: the reservoir has row_count=0");
-  Matrix centers;
-  for (const proto::RelayLogEntry* entry : context.log) {
-    if (entry->has_initial_centers())
-      centers = decode_anchors(entry->initial_centers(), sample.anchors.get_dimension(), centers);
-  }
-  return state->anchored.emplace(sample, cell_factors, std::move(centers));
+  return state->anchored.emplace(sample, cell_factors);
 }
 
 std::string handle_anchors(StepContext& context) {
@@ -62,7 +42,7 @@ std::string handle_anchors(StepContext& context) {
   const proto::RegionSetup& setup = context.get_sites().get_setup();
   proto::AnchorSummary summary = anchored.selector.summarize_rates();
   summary.set_explained_share(
-      estimate_explained_share(anchored.reservoir, anchored.anchors, context.get_sites().get_plan().error_budget,
+      estimate_explained_share(anchored.reservoir, anchored.sample.anchors, context.get_sites().get_plan().error_budget,
                                RandomStream{setup.job().seed(), setup.region_index()}.draw_bits()));
   return summary.SerializeAsString();
 }

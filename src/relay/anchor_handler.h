@@ -9,12 +9,11 @@ namespace coreset {
 // A region's reservoir with the job's cell factors.
 struct AnchoredReservoir {
   // Rescales the weights of `region_sample`, which must outlive the object.
-  AnchoredReservoir(RegionSample& region_sample, const proto::CellFactors& cell_factors, Matrix centers);
+  AnchoredReservoir(RegionSample& region_sample, const proto::CellFactors& cell_factors);
 
   const RegionSample& sample;
   const Reservoir& reservoir;
-  Matrix initial_centers;  // Of this job.
-  Anchors anchors;
+  Buffer<double> base_weights;  // Before the cell factors.
   CoresetSelector selector;
 };
 

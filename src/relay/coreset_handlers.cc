@@ -1,8 +1,10 @@
 #include <memory>
 
+#include "algorithm/coreset/anchor_weights.h"
 #include "relay/region_coreset.h"
 #include "relay/sent_parts.h"
 #include "relay/step_handlers.h"
+#include "relay/stored_entries.h"
 
 namespace coreset {
 
@@ -38,14 +40,18 @@ std::string handle_header(StepContext& context) {
   proto::RegionHeader& header = *entry.mutable_inherited_header() =
       select_coreset(context)->fetch_codec(context.access).get_header();
   // A job that inherits the header then names it by its digest.
-  context.shared_states.entry_cache.add_entry(entry.SerializeAsString(), context.client.get_job_id());
+  cache_entry(context, entry);
   header.clear_anchors();
   header.clear_initial_centers();
   return header.SerializeAsString();
 }
 
 std::string handle_coreset_totals(StepContext& context) {
-  return select_coreset(context)->get_totals().SerializeAsString();
+  const std::shared_ptr<RegionCoreset> coreset = select_coreset(context);
+  proto::CoresetTotals totals;
+  *totals.mutable_outcome() = coreset->get_selection().outcome;
+  *totals.mutable_anchor_weights() = encode_anchor_weights(coreset->get_selection().anchor_weights);
+  return totals.SerializeAsString();
 }
 
 std::string handle_parts(StepContext& context) {
@@ -61,7 +67,8 @@ std::string handle_parts(StepContext& context) {
   const std::shared_ptr<RegionCoreset> coreset = select_coreset(context);
   const std::vector<PartRows> parts = coreset->fetch_parts(context.access, {std::from_range, request.part_numbers()});
   for (const PartRows& part : parts)
-    context.shared_states.sent_parts.lock()->add_part(part.compute_digest(), part.hashes);
+    context.shared_states.sent_parts.lock()->add_part(part.compute_digest(), part.hashes,
+                                                      coreset->get_selection().rows.size());
   return coreset->fetch_codec(context.access).encode_parts(parts, cached_hashes).SerializeAsString();
 }
 

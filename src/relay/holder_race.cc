@@ -11,6 +11,7 @@ namespace coreset {
 namespace {
 
 constexpr Milliseconds kPollInterval{50};
+constexpr Milliseconds kMaxPollInterval = std::chrono::minutes(1);
 
 struct RaceState {
   std::vector<HolderOutcome> outcomes;
@@ -86,7 +87,7 @@ std::vector<HolderOutcome> run_holder_race(Runtime& runtime, const std::stop_tok
       start_call(call_times.size());
       continue;
     }
-    Milliseconds wait_time = std::max(kPollInterval, (now - start_time) / 16);
+    Milliseconds wait_time = std::clamp((now - start_time) / 16, kPollInterval, kMaxPollInterval);
     if (state->first_reply_time) {
       wait_time = race.calls_every_holder ? *state->first_reply_time + kHedgeDelay - now : Milliseconds(0);
     }

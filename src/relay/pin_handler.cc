@@ -1,7 +1,7 @@
 #include <functional>
 #include <utility>
 
-#include "algorithm/plan/message_bounds.h"
+#include "algorithm/budget/message_bounds.h"
 #include "base/message.h"
 #include "relay/step_handlers.h"
 

@@ -1,6 +1,7 @@
 #include "relay/quantized_row_fetch.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/bytes.h"
 #include "codec/low_bit_codec.h"
@@ -105,6 +106,8 @@ void QuantizedRowFetch::fetch_page(SiteAccess& access, std::size_t stream_index)
     __builtin_prefetch(&anchored_.reservoir.noise_costs[rows_[index].reservoir_index]);
     __builtin_prefetch(&anchored_.reservoir.origins[rows_[index].reservoir_index]);
   }
+  anchored_.reservoir.points.request_rows(
+      indexes | std::views::transform([&](std::size_t index) { return rows_[index].reservoir_index; }));
   std::vector<std::size_t> known_indexes;
   std::vector<std::size_t> estimated_indexes;
   std::vector<std::size_t> unknown_indexes;

@@ -1,10 +1,12 @@
 #include <optional>
 
-#include "algorithm/solver/region_refinement.h"
+#include "algorithm/refinement/region_refinement.h"
+#include "algorithm/refinement/shared_centers.h"
 #include "base/error.h"
 #include "relay/anchor_handler.h"
 #include "relay/sample_handlers.h"
 #include "relay/step_handlers.h"
+#include "relay/stored_entries.h"
 
 namespace coreset {
 namespace {
@@ -21,14 +23,8 @@ class StoredLabels final : public LabelCache {
   }
 
   void store_file(std::size_t slice_index, const std::function<void(const ByteSink&)>& write) override {
-    try {
-      const std::unique_ptr<SliceSink> sink = store_.create_file(owner_, make_key(slice_index));
-      write([&](std::string_view bytes) { sink->append_bytes(bytes); });
-      sink->commit_file();
-    } catch (const Error& error) {
-      // Only later jobs read the file.
-      if (error.get_code() != ErrorCode::kResourceExhausted && error.get_code() != ErrorCode::kUnavailable) throw;
-    }
+    store_.try_write_file(owner_, make_key(slice_index),
+                          [&](SliceSink& sink) { write([&](std::string_view bytes) { sink.append_bytes(bytes); }); });
   }
 
  private:
@@ -39,26 +35,52 @@ class StoredLabels final : public LabelCache {
   std::span<const std::string> slice_keys_;
 };
 
+std::vector<const proto::CenterUpdate*> list_updates(const StepContext& context) {
+  std::vector<const proto::CenterUpdate*> updates;
+  for (const proto::RelayLogEntry* entry : context.log) {
+    if (entry->has_centers()) updates.push_back(&entry->centers());
+  }
+  return updates;
+}
+
 }  // namespace
 
 struct RefineState {
+  RegionRefinement& open_refinement(const StepContext& context, const AnchoredReservoir& anchored) {
+    if (refinement) return *refinement;
+    Matrix centers;
+    for (const proto::RelayLogEntry* entry : context.log) {
+      if (entry->has_initial_centers())
+        apply_center_entry(entry->initial_centers(), anchored.sample.anchors.get_dimension(), centers);
+    }
+    shared_centers = std::move(centers);
+    return refinement.emplace(anchored.reservoir, anchored.sample.anchors,
+                              &labels.emplace(context, anchored.sample.slice_keys), shared_centers,
+                              context.get_sites().get_setup().job().k());
+  }
+
+  Matrix shared_centers;
   std::optional<StoredLabels> labels;
   std::optional<RegionRefinement> refinement;
 };
 
 std::string handle_refine(StepContext& context) {
   const AnchoredReservoir& anchored = get_anchored_reservoir(context);
-  const std::size_t k = context.get_sites().get_setup().job().k();
-  std::vector<const proto::CenterUpdate*> updates;
-  for (const proto::RelayLogEntry* entry : context.log) {
-    if (entry->has_centers()) updates.push_back(&entry->centers());
-  }
   const auto state = context.states.refine.lock();
-  if (!state->refinement) {
-    state->refinement.emplace(anchored.reservoir, anchored.sample.anchors,
-                              &state->labels.emplace(context, anchored.sample.slice_keys), anchored.initial_centers, k);
+  return state->open_refinement(context, anchored).compute_reply(list_updates(context)).SerializeAsString();
+}
+
+std::string handle_share_centers(StepContext& context) {
+  const AnchoredReservoir& anchored = get_anchored_reservoir(context);
+  const auto state = context.states.refine.lock();
+  for (proto::EncodedAnchors& differences :
+       state->open_refinement(context, anchored)
+           .share_centers(list_updates(context), context.request.share_centers())) {
+    proto::RelayLogEntry entry;
+    *entry.mutable_initial_centers() = std::move(differences);
+    cache_entry(context, entry);
   }
-  return state->refinement->compute_reply(updates).SerializeAsString();
+  return {};
 }
 
 }  // namespace coreset

@@ -52,7 +52,7 @@ RowAttributes RegionCoreset::list_attributes(std::span<const std::size_t> select
   RowAttributes attributes;
   for (const std::size_t index : selected_indexes) {
     const SelectedRow& row = selection_.rows[index];
-    attributes.labels.push_back(anchored_.anchors.assignment.labels[row.reservoir_index]);
+    attributes.labels.push_back(anchored_.reservoir.anchor_labels[row.reservoir_index]);
     attributes.weights.push_back(row.weight);
     attributes.strata.push_back(
         get_stratum(anchored_.reservoir, row.reservoir_index, row.is_priority, row.is_subsampled));
@@ -80,7 +80,7 @@ proto::RegionHeader RegionCoreset::make_header() const {
   QuantizedRows sample;
   sample.append_scattered_rows(references);
   header.set_row_model(train_row_model(quantizer_, sample, list_attributes(training_indexes_).labels,
-                                       anchored_.anchors.points, selection_.rows.size()));
+                                       anchored_.sample.anchors, selection_.rows.size()));
   return header;
 }
 

@@ -24,7 +24,7 @@ class RegionCoreset {
   RegionCoreset(const RegionSites& sites, const AnchoredReservoir& anchored,
                 const proto::RegionHeader& inherited_header);
 
-  [[nodiscard]] const proto::CoresetTotals& get_totals() const { return selection_.totals; }
+  [[nodiscard]] const CoresetSelection& get_selection() const { return selection_; }
 
   // Trains the row model on first use, unless the header is inherited.
   [[nodiscard]] const PartCodec& fetch_codec(SiteAccess& access);

@@ -3,7 +3,7 @@
 #include <ranges>
 
 #include "algorithm/analytics/label_summary.h"
-#include "algorithm/plan/scan_budget.h"
+#include "algorithm/budget/scan_budget.h"
 #include "base/message.h"
 
 namespace coreset {

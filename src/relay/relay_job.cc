@@ -4,6 +4,8 @@
 
 #include "base/message.h"
 #include "relay/step_handlers.h"
+#include "relay/stored_entries.h"
+#include "rpc/request_log.h"
 
 namespace coreset {
 namespace {
@@ -44,6 +46,7 @@ void RelayJob::admit_call(const proto::RelayCall& call) {
 bool RelayJob::merge_log(std::uint64_t epoch, const proto::LogSuffix& suffix, proto::RelayReply& reply) {
   const auto log = log_.lock();
   if (log->bytes.get_size() == 0) log->first_epoch = epoch;
+  load_entries(suffix, client_.get_job_id(), shared_states_);
   if (auto gap = log->bytes.merge_suffix(suffix, client_.get_job_id(), shared_states_.entry_cache)) {
     *reply.mutable_log_gap() = std::move(*gap);
     return false;
@@ -75,6 +78,7 @@ std::shared_ptr<JobStates> RelayJob::open_states(std::uint64_t epoch, std::size_
 }
 
 std::string RelayJob::compute_payload(const proto::RelayCall& call, const proto::RelayRequest& request) {
+  const RequestLog request_log(call.job_id(), request);
   for (const proto::SiteHolders& holders : call.prepare().late_holders()) client_.add_holders(holders);
   const std::size_t log_size = get_prefix_size(call.prepare().request().log());
   std::size_t setup_index = 0;
@@ -86,6 +90,7 @@ std::string RelayJob::compute_payload(const proto::RelayCall& call, const proto:
                       .access = {.epoch = call.epoch(),
                                  .call_number = call.call_number(),
                                  .wait_time = Milliseconds(call.prepare().site_wait_ms()),
+                                 .stall_timeout = std::chrono::seconds(call.prepare().site_timeout_seconds()),
                                  .byte_limit = call.prepare().site_byte_limit()},
                       .client = client_,
                       .runtime = runtime_,
@@ -96,6 +101,10 @@ std::string RelayJob::compute_payload(const proto::RelayCall& call, const proto:
     context.log.push_back(&entry.message);
     if (entry.sites) context.sites = entry.sites.get();
     context.access.seed_log_size += entry.is_in_site_log ? 1 : 0;
+  }
+  for (const auto log = log_.lock(); context.sites != nullptr && log->stored_size < log_size; ++log->stored_size) {
+    if (log->bytes.get_scope(log->stored_size) != proto::ENTRY_SCOPE_JOB)
+      store_entry(context, log->bytes.get_entry(log->stored_size));
   }
   return handle_step(context);
 }
@@ -138,7 +147,6 @@ proto::RelayReply RelayJob::handle_call(const proto::RelayCall& call) {
   reply.set_session_id(session_id_);
   if (call.session_id() != 0 && call.session_id() != session_id_) {
     reply.mutable_log_gap()->set_log_size(static_cast<std::uint32_t>(log_.lock()->bytes.get_size()));
-    reply.mutable_log_gap()->set_lacks_cached_entries(true);
     const SessionMarks* marks = shared_states_.session_marks;
     if (const auto bound = marks != nullptr ? marks->find_former_bound(call.session_id()) : std::nullopt)
       reply.set_former_site_bytes(*bound);

@@ -42,6 +42,7 @@ class RelayJob {
   struct Log {
     JobLog bytes;
     std::deque<ParsedEntry> entries;
+    std::size_t stored_size = 0;    // The entries that have been offered to the slice store.
     std::uint64_t first_epoch = 0;  // Of the call that brought the first entry.
   };
 

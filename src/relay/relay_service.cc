@@ -3,10 +3,12 @@
 #include <spdlog/spdlog.h>
 
 #include <limits>
+#include <map>
 #include <mutex>
 
 #include "base/message.h"
 #include "catalog/log/log_replica.h"
+#include "relay/copy_transfer.h"
 #include "relay/region_operation.h"
 #include "relay/relay_job.h"
 #include "rpc/session_table.h"
@@ -70,6 +72,7 @@ struct RelayService::State {
   std::mutex epoch_mutex;
   std::uint64_t max_epoch = 0;  // Sites hold the durable copy.
   std::optional<LogReplica> log_replica;
+  Guarded<std::map<std::string, RateLimiter>> copy_rate_limiters;  // By dataset.
 };
 
 RelayService::RelayService(Transport& transport, Runtime& runtime, LogStorage* log_storage,
@@ -102,6 +105,11 @@ std::string RelayService::handle_request(std::string_view request) {
     return poll_sites(parse_message<proto::RegionOperation>(parsed.region_operation()), parsed.epoch(),
                       state_->transport, state_->runtime)
         .SerializeAsString();
+  }
+  if (parsed.has_copy_order()) {
+    const auto order = parse_message<proto::CopyOrder>(parsed.copy_order());
+    RateLimiter& rate_limiter = (*state_->copy_rate_limiters.lock())[order.dataset()];
+    return run_copy_order(order, parsed.epoch(), state_->transport, state_->runtime, rate_limiter).SerializeAsString();
   }
   const auto open_session = [&] {
     return state_->sessions.open_session(parsed.job_id(), parsed.epoch(), [&] {

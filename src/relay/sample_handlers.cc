@@ -3,8 +3,12 @@
 #include <tuple>
 #include <utility>
 
+#include "algorithm/budget/relay_memory.h"
 #include "algorithm/sampling/region_totals.h"
+#include "base/bytes.h"
 #include "base/error.h"
+#include "base/hash.h"
+#include "base/message.h"
 #include "relay/anchor_handler.h"
 #include "relay/step_handlers.h"
 #include "rpc/wire_format.h"
@@ -51,14 +55,28 @@ class StoredSlices final : public SliceCache {
 
   Contents open_slice(const std::string& key) override { return view_file(store_.open_file(owner_, add_version(key))); }
 
-  ByteSink create_slice(const std::string& key) override {
-    sink_ = store_.create_file(owner_, add_version(key));
-    return [this](std::string_view bytes) { sink_->append_bytes(bytes); };
+  std::unique_ptr<Writer> create_slice(const std::string& key) override {
+    return std::make_unique<SinkWriter>(store_.create_file(owner_, add_version(key)));
   }
 
-  Contents commit_slice() override { return view_file(std::exchange(sink_, nullptr)->commit_file()); }
+  std::unique_ptr<Writer> create_temporary_file() override {
+    SliceOwner owner = owner_;
+    owner.pin_index = 0;
+    return std::make_unique<SinkWriter>(store_.create_file(owner, "temporary"));
+  }
+
+  void check_space(std::uint64_t size_bytes) override { store_.check_space(owner_, size_bytes); }
 
  private:
+  struct SinkWriter final : Writer {
+    explicit SinkWriter(std::unique_ptr<SliceSink> file_sink) : sink(std::move(file_sink)) {}
+
+    void append_bytes(std::string_view bytes) override { sink->append_bytes(bytes); }
+    Contents commit_file() override { return view_file(sink->commit_file()); }
+
+    std::unique_ptr<SliceSink> sink;
+  };
+
   static std::string add_version(const std::string& key) { return fmt::format("slice {} {}", kProtocolVersion, key); }
   static Contents view_file(const std::shared_ptr<const SliceFile>& file) {
     return {file ? file->get_bytes() : std::string_view(), file};
@@ -66,7 +84,6 @@ class StoredSlices final : public SliceCache {
 
   SliceStore& store_;
   SliceOwner owner_;
-  std::unique_ptr<SliceSink> sink_;
 };
 
 ReservoirInputs read_inputs(const StepContext& context) {
@@ -83,6 +100,51 @@ ReservoirInputs read_inputs(const StepContext& context) {
   }
   return inputs;
 }
+
+// Spares a restarted relay the pilot and its Lloyd iterations. The file has a checksum and a RegionHeader.
+class AnchorFile {
+ public:
+  // The key covers all that the anchors depend on.
+  AnchorFile(const StepContext& context, const ReservoirInputs& inputs)
+      : store_(context.shared_states.slice_store), owner_(get_slice_owner(context)) {
+    key_ = fmt::format("anchors {} {} ", kProtocolVersion, owner_.job_id);
+    const auto add_message = [&](const auto& message) {
+      key_ += EntryCache::compute_digest(message.SerializeAsString());
+    };
+    add_message(inputs.setup);
+    add_message(inputs.slices);
+    add_message(inputs.predictions);
+    for (const proto::SamplingEntry& entry : inputs.log.get_entries()) add_message(entry);
+  }
+
+  // Leaves `inputs` unchanged if the file is missing or damaged.
+  void load_anchors(ReservoirInputs& inputs) const {
+    const auto file = store_.open_file(owner_, key_);
+    if (!file || file->get_bytes().size() < sizeof(std::uint64_t)) return;
+    ByteReader reader(file->get_bytes(), "the stored anchors");
+    const auto checksum = reader.read_value<std::uint64_t>();
+    const std::string_view payload = reader.read_bytes(reader.get_remaining_size());
+    if (compute_checksum(payload) != checksum) return;
+    const auto header = parse_message<proto::RegionHeader>(payload);
+    inputs.predictions = header.initial_centers();
+    inputs.anchors = header.anchors();
+  }
+
+  void store_anchors(const ReservoirInputs& inputs) const {
+    proto::RegionHeader header;
+    *header.mutable_initial_centers() = inputs.predictions;
+    *header.mutable_anchors() = inputs.anchors.value();
+    const std::string payload = header.SerializeAsString();
+    std::string bytes;
+    append_value(bytes, compute_checksum(payload));
+    store_.try_write_file(owner_, key_, [&](SliceSink& sink) { sink.append_bytes(bytes + payload); });
+  }
+
+ private:
+  SliceStore& store_;
+  SliceOwner owner_;
+  std::string key_;
+};
 
 }  // namespace
 
@@ -104,7 +166,11 @@ struct SampleState {
     proto::SamplingRequest request;
     request.mutable_collect();
     advance_position(context, request);
-    if (!collector) collector.emplace(read_inputs(context), slices.emplace(context));
+    if (!collector) {
+      ReservoirInputs inputs = read_inputs(context);
+      if (!inputs.anchors) anchor_file.emplace(context, inputs).load_anchors(inputs);
+      collector.emplace(std::move(inputs), slices.emplace(context));
+    }
     RelaySiteChannel sites(context);
     try {
       summary = collector->collect_reservoir(sites, limits);
@@ -116,6 +182,7 @@ struct SampleState {
     }
     if (summary.outcome() != proto::ReservoirSummary::COLLECTED) return summary;
     RegionSample& collected = collector->get_sample();
+    if (anchor_file) anchor_file->store_anchors(collected.inputs);
     if (const auto* entry = context.find_entry(proto::RelayLogEntry::kInheritedHeader))
       summary.set_forecast(forecast_coreset(collected, entry->inherited_header()).SerializeAsString());
     sample = &collected;
@@ -125,13 +192,21 @@ struct SampleState {
   std::tuple<std::uint64_t, std::size_t, proto::SamplingRequest::OperationCase, std::uint32_t> latest_position;
   SiteSlots replies;
   std::optional<StoredSlices> slices;
+  std::optional<AnchorFile> anchor_file;  // Under a new plan.
   std::optional<ReservoirCollector> collector;
   proto::ReservoirSummary summary;
   RegionSample* sample = nullptr;  // In `collector`, once it is complete.
 };
 
 SliceOwner get_slice_owner(const StepContext& context) {
-  return {context.client.get_job_id(), context.get_sites().get_setup().pin_index()};
+  const proto::RegionSetup& setup = context.get_sites().get_setup();
+  const proto::JobSetup& job = setup.job();
+  double share = 0;
+  for (const proto::SiteVersion& version : setup.versions())
+    share += static_cast<double>(version.row_count()) / static_cast<double>(job.row_count());
+  const JobShape shape{
+      .row_count = job.row_count(), .dimension = job.dimension(), .k = job.k(), .epsilon = job.epsilon()};
+  return {context.client.get_job_id(), setup.pin_index(), estimate_relay_memory(shape, share).peak_bytes};
 }
 
 RegionSample& collect_sample(StepContext& context) {

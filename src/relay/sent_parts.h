@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 #include <deque>
@@ -13,11 +14,13 @@ namespace coreset {
 // hashes of a cached part that is missing here, so losing them costs 8 bytes a row. Not thread-safe.
 class SentParts {
  public:
-  void add_part(std::uint64_t digest, std::span<const std::uint64_t> hashes) {
+  // `coreset_row_count` is that of the part's region. Two such coresets are kept whole.
+  void add_part(std::uint64_t digest, std::span<const std::uint64_t> hashes, std::size_t coreset_row_count) {
+    capacity_ = std::max(capacity_, 2 * coreset_row_count);
     if (!hashes_.try_emplace(digest, hashes.begin(), hashes.end()).second) return;
     digests_.push_back(digest);
     hash_count_ += hashes.size();
-    for (; hash_count_ > kMaxHashCount; digests_.pop_front())
+    for (; hash_count_ > capacity_; digests_.pop_front())
       hash_count_ -= hashes_.extract(digests_.front()).mapped().size();
   }
 
@@ -28,8 +31,7 @@ class SentParts {
   }
 
  private:
-  static constexpr std::size_t kMaxHashCount = 8 << 20;
-
+  std::size_t capacity_ = 8 << 20;  // In hashes.
   std::map<std::uint64_t, std::vector<std::uint64_t>> hashes_;
   std::deque<std::uint64_t> digests_;  // Oldest first.
   std::size_t hash_count_ = 0;

@@ -6,7 +6,7 @@
 #include <ranges>
 #include <utility>
 
-#include "algorithm/plan/message_bounds.h"
+#include "algorithm/budget/message_bounds.h"
 #include "base/message.h"
 #include "base/task_context.h"
 #include "relay/holder_race.h"
@@ -198,6 +198,7 @@ std::string SiteClient::call_site(SiteAccess& access, const std::string& step, c
   const Milliseconds start_time = runtime_.get_monotonic_time();
   const auto call_indexed_holder = [&](std::size_t index, std::stop_token stop_token) {
     CallOptions options{max_payload_bytes + kEnvelopeSizeBytes, std::move(stop_token)};
+    options.stall_timeout = access.stall_timeout;
     if (holders.size() > 1) {
       options.on_receive = [this, &time = state_.lock()->receive_times[holders[index]]] {
         time = runtime_.get_monotonic_time();
@@ -276,9 +277,27 @@ std::string SiteClient::probe_holder(const SiteAccess& access, const proto::Hold
   }
 }
 
+void SiteClient::record_recovery(const SiteAccess& access) {
+  const auto state = state_.lock();
+  const auto has_answered = [&](const std::string& site) { return state->sites[site].has_answered; };
+  if (state->reported_sites.empty() || !std::ranges::all_of(state->reported_sites, has_answered)) return;
+  state->reported_sites.clear();
+  state->recovered_key = {access.epoch, access.call_number};
+}
+
+void SiteClient::report_recovery(const SiteAccess& access) {
+  const auto state = state_.lock();
+  if (state->recovered_key != CallKey(access.epoch, access.call_number)) return;
+  state->recovered_key.reset();
+  proto::BlockedStatus blocked_status;
+  blocked_status.set_have_sites_recovered(true);
+  throw BlockedRequest(std::move(blocked_status));
+}
+
 void SiteClient::complete_tasks(const SiteAccess& access, std::vector<std::size_t> pending,
                                 const std::function<std::string(std::size_t)>& get_site_name,
                                 const std::function<void(std::size_t)>& run_task) {
+  if (!pending.empty()) report_recovery(access);
   const Milliseconds deadline = runtime_.get_monotonic_time() + access.wait_time;
   const auto attempt_task = [&](std::size_t task) -> TaskOutcome {
     report_progress();
@@ -333,11 +352,13 @@ void SiteClient::complete_tasks(const SiteAccess& access, std::vector<std::size_
       for (const proto::BlockingNode& site : blocked_status.sites()) {
         if (std::exchange(state->sites[site.node()].has_answered, false)) blocked_status.set_has_reached_site(true);
       }
+      if (!failed_sites.empty()) state->reported_sites.assign_range(failed_sites);
       throw BlockedRequest(std::move(blocked_status));
     }
     runtime_.sleep_for(compute_backoff(++failure_count), stop_source_.get_token());
     if (stop_source_.stop_requested()) throw Error(ErrorCode::kCancelled, "job_id={} was released", job_id_);
   }
+  record_recovery(access);
 }
 
 void SiteClient::report_traffic(std::uint64_t known_site_bytes, proto::RelayReply& reply) const {

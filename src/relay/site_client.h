@@ -29,6 +29,7 @@ struct SiteAccess {
   std::uint64_t epoch = 0;
   std::uint64_t call_number = 0;
   Milliseconds wait_time{};
+  Milliseconds stall_timeout = Milliseconds::max();
   // The number of entries of the sites' log on which the request is evaluated.
   std::size_t seed_log_size = 0;
   // On the SiteClient's cumulative bytes.
@@ -65,6 +66,7 @@ class SiteClient {
 
   // Sets each empty slots[i] to fetch_slot(i), concurrently, and retries until `access.wait_time` has passed.
   // Throws BlockedRequest if slots remain empty. A reply only ever fills its own slot, so no retry counts twice.
+  // Also throws it first if the request's previous call has ended a reported outage, since the rest may take minutes.
   template <typename T, typename Names, typename Fetch>
   void fill_slots(const SiteAccess& access, std::vector<std::optional<T>>& slots, const Names& get_site_name,
                   const Fetch& fetch_slot) {
@@ -117,6 +119,8 @@ class SiteClient {
     JobLog seed_log;
     CallKey first_open_key;
     std::map<std::string, SiteState> sites;
+    std::vector<std::string> reported_sites;  // Of the last BlockedStatus that had any, until they have answered.
+    std::optional<CallKey> recovered_key;     // Of the request that they answered.
     std::map<std::string, ByteCount> step_bytes;
     std::map<std::string, std::map<std::string, proto::SiteTime>> site_times;  // By step and site.
     std::uint64_t committed_bytes = 0;  // The sum of step_bytes and the open calls' reservations.
@@ -140,6 +144,8 @@ class SiteClient {
                       const std::function<void(std::size_t)>& run_task);
   [[nodiscard]] std::vector<std::string> list_holders(const std::string& site, const proto::SiteRequest& request);
   [[nodiscard]] bool is_holder_silent(const std::string& holder, Milliseconds call_time);
+  void record_recovery(const SiteAccess& access);
+  void report_recovery(const SiteAccess& access);
   void update_mark(const SiteAccess& access);
   std::string call_holder(HolderCall call, proto::SiteRequest request);
   std::string exchange_bytes(const HolderCall& call, const std::string& request);

@@ -84,6 +84,36 @@ TEST_F(SiteClientTest, BlockedStatusReportsAnAnswerOfABlockingSiteOnce) {
   EXPECT_FALSE(has_reached_site());
 }
 
+TEST_F(SiteClientTest, RecoveryIsReportedOnceBeforeTheRequestsNextSiteCalls) {
+  SiteAccess access{.byte_limit = 1 << 20};
+  const auto run_task = [&](const std::function<void()>& task) -> std::optional<proto::BlockedStatus> {
+    std::vector<std::optional<bool>> slots(1);
+    try {
+      client_.fill_slots(access, slots, [](std::size_t) { return "site"; }, [&](std::size_t) { return task(), true; });
+      return std::nullopt;
+    } catch (const BlockedRequest& blocked) {
+      return blocked.blocked_status;
+    }
+  };
+  const auto call_site = [&] { std::ignore = client_.call_site(access, "sample", "site", {}, 0); };
+  const auto fail_call = [] { throw Error(ErrorCode::kUnavailable, "the disk is full"); };
+
+  EXPECT_EQ(run_task(fail_call).value().sites_size(), 1);
+  // A repeated request first passes its finished tasks, which call no site.
+  ++access.call_number;
+  EXPECT_FALSE(run_task([] {}));
+  EXPECT_FALSE(run_task(call_site));
+  EXPECT_TRUE(run_task(call_site).value().have_sites_recovered());
+  ++access.call_number;
+  EXPECT_FALSE(run_task(call_site));
+
+  // If the request ends with the recovery, its payload reports that.
+  EXPECT_EQ(run_task(fail_call).value().sites_size(), 1);
+  EXPECT_FALSE(run_task(call_site));
+  ++access.call_number;
+  EXPECT_FALSE(run_task(call_site));
+}
+
 TEST_F(SiteClientTest, DamagedHolderEndsTheJobOnlyIfNoOtherCanAnswer) {
   const auto call_holders = [&](std::optional<ErrorCode> replica_error) -> std::optional<ErrorCode> {
     transport_.handle_call = [&](const std::string& node, const auto&, auto&) {

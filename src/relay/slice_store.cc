@@ -64,7 +64,7 @@ proto::CacheRetention parse_retention(std::string_view bytes) {
   ByteReader reader(bytes, "the slice store's retention");
   const auto checksum = reader.read_value<std::uint64_t>();
   const std::string_view payload = reader.read_bytes(reader.get_remaining_size());
-  if (compute_checksum(payload, kFormatVersion) == checksum) retention.ParseFromString(payload);
+  if (compute_checksum(payload, kFormatVersion) != checksum || !retention.ParseFromString(payload)) return {};
   return retention;
 }
 
@@ -105,7 +105,7 @@ class MemoryFile final : public SliceFile {
     if (*total_size_bytes_ + size_bytes > max_total_size_bytes_) {
       throw Error(
           ErrorCode::kResourceExhausted,
-          "the relay cannot write its reservoir to its directory, and the rows exceed max_memory_bytes={}; free "
+          "the relay cannot write its reservoir to its directory, and the rows exceed spare_memory_bytes={}; free "
           "or repair that disk, or raise relay_memory_mib",
           max_total_size_bytes_);
     }
@@ -189,6 +189,29 @@ struct SliceStore::State {
     if (node) try_disk_operation([&] { file_system->remove_file(directory / node.mapped().name.format_name()); });
   }
 
+  // Renames the file with the key of `name` to that.
+  std::shared_ptr<const SliceFile> open_file(FileName name) {
+    const auto found = entries.find(name.key_digest);
+    if (found == entries.end() || !is_retained(name)) return nullptr;
+    Entry& entry = found->second;
+    name.use_number = ++last_use_number;
+    const bool is_readable = try_disk_operation([&] {
+      const std::filesystem::path path = directory / entry.name.format_name();
+      const std::unique_ptr<File> file = file_system->open_file(path);
+      // Reading the mapping of a truncated file would raise SIGBUS.
+      if (!entry.mapping || file->get_status() != entry.status) entry.mapping = std::make_shared<MappedFile>(*file);
+      // On a read-only disk, the file keeps its owner.
+      try_disk_operation([&] {
+        file_system->rename_file(path, directory / name.format_name());
+        entry.name = name;
+      });
+      entry.status = file->get_status();
+    });
+    if (is_readable) return entry.mapping;
+    remove_entry(name.key_digest);
+    return nullptr;
+  }
+
   // Removes unused files until the store is within its size and the disk has room for `size_bytes`. Returns whether it
   // has.
   bool evict_files(std::uint64_t size_bytes) {
@@ -211,6 +234,11 @@ struct SliceStore::State {
     return file_system->get_free_size_bytes(directory) >= options.min_free_bytes + size_bytes;
   }
 
+  // Needs no lock.
+  [[nodiscard]] std::uint64_t get_spare_memory_bytes(const SliceOwner& owner) const {
+    return options.max_memory_bytes - std::min(options.max_memory_bytes, owner.memory_bytes);
+  }
+
   FileSystem* const file_system = nullptr;
   const std::filesystem::path directory;
   const SliceStoreOptions options;
@@ -228,7 +256,8 @@ struct SliceStore::State {
 
 class SliceStore::Sink final : public SliceSink {
  public:
-  Sink(std::shared_ptr<State> state, FileName name) : state_(std::move(state)), name_(std::move(name)) {
+  Sink(std::shared_ptr<State> state, FileName name, std::uint64_t max_memory_bytes)
+      : state_(std::move(state)), name_(std::move(name)), max_memory_bytes_(max_memory_bytes) {
     if (state_->file_system == nullptr || !try_disk_operation([&] { create_temporary_file(); })) move_to_memory();
   }
   Sink(const Sink&) = delete;
@@ -289,7 +318,7 @@ class SliceStore::Sink final : public SliceSink {
   }
 
   void move_to_memory() {
-    memory_file_ = std::make_shared<MemoryFile>(state_->memory_size_bytes, state_->options.max_memory_bytes);
+    memory_file_ = std::make_shared<MemoryFile>(state_->memory_size_bytes, max_memory_bytes_);
     const std::span<char> bytes = memory_file_->grow_by(size_bytes_);
     if (!bytes.empty() && !try_disk_operation([&] { file_->read_at(0, bytes); })) {
       throw Error(ErrorCode::kUnavailable, "the relay cannot read back size_bytes={} that it wrote to directory={}",
@@ -312,6 +341,7 @@ class SliceStore::Sink final : public SliceSink {
 
   std::shared_ptr<State> state_;
   FileName name_;
+  std::uint64_t max_memory_bytes_;
   std::uint64_t size_bytes_ = 0;
   // Exactly one is set until the commit.
   std::unique_ptr<File> file_;
@@ -327,31 +357,54 @@ SliceStore::SliceStore(FileSystem& file_system, const std::filesystem::path& dir
 }
 
 std::shared_ptr<const SliceFile> SliceStore::open_file(const SliceOwner& owner, std::string_view key) {
-  FileName name = make_file_name(owner, key);
+  const FileName name = make_file_name(owner, key);
   const std::scoped_lock lock(state_->mutex);
-  const auto found = state_->entries.find(name.key_digest);
-  if (found == state_->entries.end() || !state_->is_retained(name)) return nullptr;
-  State::Entry& entry = found->second;
-  name.use_number = ++state_->last_use_number;
-  const bool is_readable = try_disk_operation([&] {
-    const std::filesystem::path path = state_->directory / entry.name.format_name();
-    const std::unique_ptr<File> file = state_->file_system->open_file(path);
-    // Reading the mapping of a truncated file would raise SIGBUS.
-    if (!entry.mapping || file->get_status() != entry.status) entry.mapping = std::make_shared<MappedFile>(*file);
-    // On a read-only disk, the file keeps its owner.
-    try_disk_operation([&] {
-      state_->file_system->rename_file(path, state_->directory / name.format_name());
-      entry.name = name;
-    });
-    entry.status = file->get_status();
-  });
-  if (is_readable) return entry.mapping;
-  state_->remove_entry(name.key_digest);
-  return nullptr;
+  return state_->open_file(name);
+}
+
+std::shared_ptr<const SliceFile> SliceStore::read_file(std::string_view key) {
+  const std::string key_digest = make_file_name({}, key).key_digest;
+  const std::scoped_lock lock(state_->mutex);
+  const auto found = state_->entries.find(key_digest);
+  return found == state_->entries.end() ? nullptr : state_->open_file(found->second.name);
 }
 
 std::unique_ptr<SliceSink> SliceStore::create_file(const SliceOwner& owner, std::string_view key) {
-  return std::make_unique<Sink>(state_, make_file_name(owner, key));
+  return std::make_unique<Sink>(state_, make_file_name(owner, key), state_->get_spare_memory_bytes(owner));
+}
+
+void SliceStore::try_write_file(const SliceOwner& owner, std::string_view key,
+                                const std::function<void(SliceSink&)>& write) {
+  try {
+    const std::unique_ptr<SliceSink> sink = create_file(owner, key);
+    write(*sink);
+    sink->commit_file();
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::kResourceExhausted && error.get_code() != ErrorCode::kUnavailable) throw;
+  }
+}
+
+void SliceStore::check_space(const SliceOwner& owner, std::uint64_t size_bytes) {
+  const std::uint64_t memory_bytes = state_->get_spare_memory_bytes(owner);
+  if (size_bytes <= memory_bytes) return;
+  std::uint64_t disk_bytes = 0;
+  const std::scoped_lock lock(state_->mutex);
+  if (state_->file_system != nullptr) {
+    try_disk_operation([&] {
+      state_->restore_directory();
+      disk_bytes = state_->file_system->get_free_size_bytes(state_->directory);
+    });
+  }
+  for (const State::Entry& entry : state_->entries | std::views::values) {
+    if (entry.mapping.use_count() <= 1) disk_bytes += entry.status.size_bytes;
+  }
+  disk_bytes -= std::min(disk_bytes, state_->options.min_free_bytes);
+  if (size_bytes <= disk_bytes + memory_bytes) return;
+  throw Error(
+      ErrorCode::kResourceExhausted,
+      "the relay's reservoir needs size_bytes={}, but directory={} has available_bytes={}, and relay_memory_mib "
+      "leaves spare_memory_bytes={}; enlarge that disk, raise relay_memory_mib or lower k",
+      size_bytes, state_->directory.string(), disk_bytes, memory_bytes);
 }
 
 void SliceStore::apply_retention(const proto::CacheRetention& retention) {

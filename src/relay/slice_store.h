@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <functional>
 #include <memory>
 #include <string>
 #include <string_view>
@@ -16,6 +17,8 @@ struct SliceOwner {
   std::string job_id;
   // JobSources::pin_index. With 0, the job finds no file and publishes none.
   std::uint64_t pin_index = 0;
+  // What the job needs besides its files.
+  std::uint64_t memory_bytes = 0;
 };
 
 // Immutable bytes, aligned to 64. They stay readable while the object exists, even if the store removes their file.
@@ -41,13 +44,13 @@ class SliceSink {
 struct SliceStoreOptions {
   // Above this size, the least recently used files that no job holds are removed.
   std::uint64_t max_size_bytes = std::uint64_t{32} << 30;
-  // For all files that the disk cannot take.
-  std::uint64_t max_memory_bytes = std::uint64_t{16} << 30;
+  // For all files that the disk cannot take, and the memory_bytes of the job that writes one.
+  std::uint64_t max_memory_bytes = std::uint64_t{32} << 30;
   // The disk counts as full with less, so that the catalog's log can still grow.
   std::uint64_t min_free_bytes = std::uint64_t{64} << 20;
 };
 
-// A relay's cache of encoded slices and their labels, as specified in docs/stored-formats.md. Files are never synced,
+// A relay's cache of slices, their labels and plans, as specified in docs/stored-formats.md. Files are never synced,
 // so any of them may vanish or be damaged, and their reader must verify them. Each belongs to the job that used it
 // last. Thread-safe; copies refer to one store.
 //
@@ -62,7 +65,14 @@ class SliceStore {
   // Returns null if the file is missing or unreadable. Creating it again replaces a damaged one. Open all that a job
   // needs before creating the others, which could otherwise evict them.
   [[nodiscard]] std::shared_ptr<const SliceFile> open_file(const SliceOwner& owner, std::string_view key);
+  // Likewise, but the file keeps its owner.
+  [[nodiscard]] std::shared_ptr<const SliceFile> read_file(std::string_view key);
   [[nodiscard]] std::unique_ptr<SliceSink> create_file(const SliceOwner& owner, std::string_view key);
+  // Creates, writes and commits a file that the job does not need, and so ignores a lack of space and disk errors.
+  void try_write_file(const SliceOwner& owner, std::string_view key, const std::function<void(SliceSink&)>& write);
+  // Throws kResourceExhausted if new files of `size_bytes` would fit neither the disk, without the files that no job
+  // holds, nor the memory.
+  void check_space(const SliceOwner& owner, std::uint64_t size_bytes);
 
   // Durably removes the files of the jobs that `retention` excludes, including unfinished files, and keeps those jobs
   // from publishing more, also after a restart. Ignores a retention that precedes the current one. Throws the disk's

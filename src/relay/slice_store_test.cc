@@ -67,7 +67,7 @@ class SliceStoreTest : public testing::Test {
   }
 
   const SliceOwner first{"first", 10};
-  const SliceOwner second{"second", 20};
+  SliceOwner second{"second", 20};
   MemoryFileSystem disk;
   SliceStoreOptions options{.max_size_bytes = 100, .max_memory_bytes = 50, .min_free_bytes = 0};
   SliceStore store;
@@ -164,6 +164,24 @@ TEST_F(SliceStoreTest, FullDiskEvictsThenUsesMemoryThenRefuses) {
               testing::ThrowsMessage<Error>(testing::HasSubstr("relay_memory_mib")));
   memory_file.reset();
   EXPECT_EQ(write_file(store, first, "d", std::string(40, 'd'))->get_bytes(), std::string(40, 'd'));
+}
+
+TEST_F(SliceStoreTest, SpaceIsTheDiskWithoutUnusedFilesAndTheMemoryThatTheJobLeaves) {
+  options.min_free_bytes = 10;
+  options.max_memory_bytes = 50;
+  restart_store();
+  disk.set_capacity(100);
+  write_file(store, first, "unused", std::string(40, 'a'));
+  const auto held_file = write_file(store, first, "held", std::string(30, 'b'));
+  second.memory_bytes = 45;
+
+  store.check_space(second, 65);
+  EXPECT_THAT([&] { store.check_space(second, 66); },
+              testing::ThrowsMessage<Error>(testing::AllOf(testing::HasSubstr("size_bytes=66"),
+                                                           testing::HasSubstr("available_bytes=60"),
+                                                           testing::HasSubstr("spare_memory_bytes=5"))));
+  disk.set_capacity(40);
+  EXPECT_THROW(write_file(store, second, "new", std::string(6, 'c')), Error);
 }
 
 TEST_F(SliceStoreTest, EachFailingDiskOperationOnlyLosesTheFile) {

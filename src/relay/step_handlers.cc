@@ -25,6 +25,7 @@ constexpr auto kHandlers = std::to_array<std::pair<Request::OperationCase, std::
     {Request::kParts, handle_parts},
 
     {Request::kRefine, handle_refine},
+    {Request::kShareCenters, handle_share_centers},
 });
 
 }  // namespace

@@ -30,5 +30,6 @@ std::string handle_coreset_totals(StepContext& context);
 std::string handle_parts(StepContext& context);
 
 std::string handle_refine(StepContext& context);
+std::string handle_share_centers(StepContext& context);
 
 }  // namespace coreset

@@ -11,6 +11,7 @@
 #include <sstream>
 
 #include "base/error.h"
+#include "base/object_uri.h"
 #include "rpc/node_name.h"
 
 namespace coreset {
@@ -85,7 +86,8 @@ class TableReader {
     std::vector<fs::path> paths;
     for (const std::string& text : read_strings(key)) {
       if (text.empty() || text.contains('\0')) fail(key, "must have only non-empty strings without NUL characters");
-      paths.push_back((path_.parent_path() / text).lexically_normal());
+      if (is_object_uri(text)) check_uri_has_no_credentials(text);
+      paths.push_back(is_object_uri(text) ? fs::path(text) : (path_.parent_path() / text).lexically_normal());
     }
     return paths;
   }
@@ -156,8 +158,9 @@ class NodeReader {
     const std::string key = fmt::format("{}s", get_role_name(role));
     std::vector<NodeConfig> nodes;
     for (const TableReader& table :
-         role == NodeRole::kSite ? parent.read_tables(key, {"name", "address", "listen_address", "thread_count",
-                                                            "directory", "replica_of", "input_roots", "output_roots"})
+         role == NodeRole::kSite
+             ? parent.read_tables(key, {"name", "address", "listen_address", "thread_count", "directory", "replica_of",
+                                        "failure_domain", "input_roots", "output_roots"})
          : role == NodeRole::kCoordinator
              ? parent.read_tables(key, {"name", "address", "listen_address", "thread_count", "region", "host_aliases"})
              : parent.read_tables(key, {"name", "address", "listen_address", "thread_count", "directory"})) {
@@ -174,6 +177,7 @@ class NodeReader {
     node.listen_address = table.contains("listen_address") ? table.read_address("listen_address") : node.address;
     node.thread_count = table.read_count("thread_count", 0, 0, 4096);
     node.replicated_sites = table.read_strings("replica_of");
+    if (table.contains("failure_domain")) node.failure_domain = table.read_string("failure_domain");
     if (role == NodeRole::kSite) {
       node.input_roots = table.read_paths("input_roots", input_roots_);
       node.output_roots = table.read_paths("output_roots", output_roots_);
@@ -241,35 +245,6 @@ toml::table parse_toml_file(const fs::path& path) {
     throw Error(ErrorCode::kInvalidArgument, "{}:{}: {}", path.string(), error.source().begin.line,
                 error.description());
   }
-}
-
-std::string format_path(const fs::path& path, const fs::path& base_directory) {
-  const fs::path relative_path = path.lexically_relative(base_directory);
-  return (relative_path.empty() || *relative_path.begin() == ".." ? path : relative_path).string();
-}
-
-toml::array format_nodes(const std::vector<NodeConfig>& nodes, const fs::path& base_directory) {
-  toml::array array;
-  for (const NodeConfig& node : nodes) {
-    toml::table table{{"name", node.name}, {"address", format_address(node.address)}};
-    if (node.listen_address != node.address) table.insert("listen_address", format_address(node.listen_address));
-    if (node.thread_count != 0) table.insert("thread_count", static_cast<std::int64_t>(node.thread_count));
-    if (!node.directory.empty()) table.insert("directory", format_path(node.directory, base_directory));
-    if (node.role == NodeRole::kCoordinator && !node.region.empty()) table.insert("region", node.region);
-    for (const auto& [key, values] :
-         {std::pair("host_aliases", node.host_aliases), {"replica_of", node.replicated_sites}}) {
-      toml::array elements;
-      elements.insert(elements.end(), values.begin(), values.end());
-      if (!values.empty()) table.insert(key, std::move(elements));
-    }
-    for (const auto& [key, roots] : {std::pair("input_roots", node.input_roots), {"output_roots", node.output_roots}}) {
-      toml::array elements;
-      for (const fs::path& root : roots) elements.push_back(format_path(root, base_directory));
-      if (!roots.empty()) table.insert(key, std::move(elements));
-    }
-    array.push_back(std::move(table));
-  }
-  return array;
 }
 
 }  // namespace
@@ -348,39 +323,6 @@ ClusterConfig load_cluster_config(const fs::path& path) {
                                           fmt::join(region_names, ", ")));
   }
   return config;
-}
-
-std::string format_cluster_config(const ClusterConfig& config, const fs::path& path) {
-  const fs::path base_directory = fs::weakly_canonical(fs::absolute(path).parent_path());
-  toml::array regions;
-  for (const RegionConfig& region : config.regions) {
-    regions.push_back(toml::table{{"name", region.name},
-                                  {"is_local", region.is_local},
-                                  {"relays", format_nodes(region.relays, base_directory)},
-                                  {"sites", format_nodes(region.sites, base_directory)}});
-  }
-  const ClusterLimits& limits = config.limits;
-  const toml::table document{
-      {"credentials_directory", format_path(config.credentials_directory, base_directory)},
-      {"job_store", config.job_store.postgresql_url.empty()
-                        ? toml::table{{"sqlite_path", format_path(config.job_store.sqlite_path, base_directory)}}
-                        : toml::table{{"postgresql_url", config.job_store.postgresql_url},
-                                      {"allow_asynchronous_replicas", config.job_store.allows_asynchronous_replicas}}},
-      {"limits",
-       toml::table{
-           {"max_concurrent_jobs", static_cast<std::int64_t>(limits.max_concurrent_jobs)},
-           {"max_queued_jobs", static_cast<std::int64_t>(limits.max_queued_jobs)},
-           {"relay_memory_mib", static_cast<std::int64_t>(limits.relay_memory_bytes >> kMebibyteShift)},
-           {"coordinator_memory_mib", static_cast<std::int64_t>(limits.coordinator_memory_bytes >> kMebibyteShift)},
-           {"relay_store_mib", static_cast<std::int64_t>(limits.relay_store_bytes >> kMebibyteShift)},
-           {"retention_days", limits.retention_days},
-           {"progress_timeout_seconds", convert_to_seconds(limits.progress_timeout)}}},
-      {"coordinators", format_nodes(config.coordinators, base_directory)},
-      {"regions", std::move(regions)},
-  };
-  std::ostringstream text;
-  text << toml::toml_formatter(document, toml::format_flags::allow_unicode_strings) << '\n';
-  return text.str();
 }
 
 }  // namespace coreset

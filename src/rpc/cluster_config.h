@@ -36,6 +36,8 @@ struct NodeConfig {
   std::vector<std::string> host_aliases;
   // The other sites whose records a site may write with its certificate.
   std::vector<std::string> replicated_sites;
+  // Sites with the same one, such as a rack, may fail together. Empty if the site shares it with no other.
+  std::string failure_domain;
   // The directories below which a site reads and writes for an operation. They may contain {site} and {region}.
   std::vector<std::filesystem::path> input_roots;
   std::vector<std::filesystem::path> output_roots;

@@ -8,6 +8,8 @@ namespace coreset {
 namespace {
 
 constexpr std::size_t kMaxEntryCount = 1024;
+// A header, and the centers' differences of up to four times the first.
+constexpr std::size_t kLargestEntryCount = 8;
 
 }  // namespace
 
@@ -22,10 +24,13 @@ void EntryCache::add_entry(std::string_view entry, std::string_view job_id) {
   const auto entries = entries_.lock();
   std::erase_if(*entries, [&](const auto& cached) { return cached.digest == digest; });
   entries->emplace_front(std::move(digest), std::string(entry), compute_checksum(job_id));
+  std::size_t max_size_bytes = size_bytes_;
+  for (const Entry& cached : *entries)
+    max_size_bytes = std::max(max_size_bytes, kLargestEntryCount * cached.bytes.size());
   std::size_t size_bytes = 0;
   std::size_t count = 0;
   std::erase_if(*entries, [&](const auto& cached) {
-    return (size_bytes += cached.bytes.size()) > max_size_bytes_ || ++count > kMaxEntryCount;
+    return (size_bytes += cached.bytes.size()) > max_size_bytes || ++count > kMaxEntryCount;
   });
 }
 

@@ -13,10 +13,10 @@
 namespace coreset {
 
 // The entries of job logs that later jobs may name by their digest, such as a plan's seeds. Holds the most recently
-// used ones in memory. Thread-safe.
+// used ones in memory, up to `size_bytes` or eight times the largest, so that it holds a plan of any size. Thread-safe.
 class EntryCache {
  public:
-  explicit EntryCache(std::size_t max_size_bytes) : max_size_bytes_(max_size_bytes) {}
+  explicit EntryCache(std::size_t size_bytes) : size_bytes_(size_bytes) {}
 
   [[nodiscard]] static std::string compute_digest(std::string_view entry);
 
@@ -32,7 +32,7 @@ class EntryCache {
     std::uint64_t job_checksum = 0;
   };
 
-  const std::size_t max_size_bytes_;
+  const std::size_t size_bytes_;
   // From the most recently used. The size limit leaves so few that a scan is fast.
   Guarded<std::list<Entry>> entries_;
 };

@@ -5,14 +5,28 @@
 
 #include "base/error.h"
 #include "base/hash.h"
+#include "base/weak_cache.h"
 
 namespace coreset {
+namespace {
+
+// The logs of all regions have the same centers and seeds.
+std::shared_ptr<const std::string> share_entry(std::string entry) {
+  constexpr std::size_t kMinSharedSizeBytes = 64 << 10;
+  static WeakCache<std::uint64_t, std::string> shared_entries;
+  auto owned = std::make_shared<const std::string>(std::move(entry));
+  if (owned->size() < kMinSharedSizeBytes) return owned;
+  auto shared = shared_entries.share_value(compute_checksum(*owned), [&] { return owned; });
+  return shared == owned || *shared == *owned ? shared : owned;
+}
+
+}  // namespace
 
 void JobLog::append_entry(std::string entry, proto::EntryScope scope) {
   digests_.push_back(compute_checksum(entry, digests_.back()));
   std::string cache_digest = scope == proto::ENTRY_SCOPE_INHERITED ? EntryCache::compute_digest(entry) : "";
   if (entry.size() <= cache_digest.size()) cache_digest.clear();
-  entries_.emplace_back(std::move(entry), scope, std::move(cache_digest));
+  entries_.emplace_back(share_entry(std::move(entry)), scope, std::move(cache_digest));
 }
 
 proto::LogSuffix JobLog::make_suffix(std::size_t size, const LogReceiver& receiver) const {
@@ -22,7 +36,7 @@ proto::LogSuffix JobLog::make_suffix(std::size_t size, const LogReceiver& receiv
     proto::JobLogEntry& sent = *suffix.add_entries();
     sent.set_scope(entry.scope);
     if (entry.cache_digest.empty() || receiver.lacks_cached_entries) {
-      sent.set_contents(entry.bytes);
+      sent.set_contents(*entry.bytes);
     } else {
       sent.set_cache_digest(entry.cache_digest);
     }
@@ -37,7 +51,7 @@ std::optional<proto::LogGap> JobLog::merge_suffix(const proto::LogSuffix& suffix
   gap.set_log_size(static_cast<std::uint32_t>(entries_.size()));
   if (suffix.first_index() > entries_.size()) return gap;
   const std::size_t shared_size = std::min(entries_.size(), get_prefix_size(suffix));
-  std::vector<Entry> added;
+  std::vector<std::pair<std::string, proto::EntryScope>> added;
   std::uint64_t digest = digests_[shared_size];
   for (const proto::JobLogEntry& sent : suffix.entries() | std::views::drop(shared_size - suffix.first_index())) {
     std::optional<std::string> bytes =
@@ -51,9 +65,9 @@ std::optional<proto::LogGap> JobLog::merge_suffix(const proto::LogSuffix& suffix
     throw Error(ErrorCode::kConflict, "cannot merge the job log: digest={:016x} at size={}, expected {:016x}", digest,
                 get_prefix_size(suffix), suffix.digest());
   }
-  for (Entry& entry : added) {
-    if (entry.scope != proto::ENTRY_SCOPE_JOB) cache.add_entry(entry.bytes, job_id);
-    append_entry(std::move(entry.bytes), entry.scope);
+  for (auto& [bytes, scope] : added) {
+    if (scope != proto::ENTRY_SCOPE_JOB) cache.add_entry(bytes, job_id);
+    append_entry(std::move(bytes), scope);
   }
   return std::nullopt;
 }

@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
@@ -30,7 +31,7 @@ struct LogReceiver {
 class JobLog {
  public:
   [[nodiscard]] std::size_t get_size() const { return entries_.size(); }
-  [[nodiscard]] const std::string& get_entry(std::size_t index) const { return entries_[index].bytes; }
+  [[nodiscard]] const std::string& get_entry(std::size_t index) const { return *entries_[index].bytes; }
   [[nodiscard]] proto::EntryScope get_scope(std::size_t index) const { return entries_[index].scope; }
 
   void append_entry(std::string entry, proto::EntryScope scope = proto::ENTRY_SCOPE_JOB);
@@ -45,7 +46,7 @@ class JobLog {
 
  private:
   struct Entry {
-    std::string bytes;
+    std::shared_ptr<const std::string> bytes;
     proto::EntryScope scope;
     std::string cache_digest;  // Empty unless the entry is inherited and longer than that.
   };

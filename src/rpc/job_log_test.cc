@@ -77,7 +77,8 @@ TEST_F(JobLogTest, CacheKeepsTheMostRecentlyUsedEntriesThatOutliveTheirJob) {
   EXPECT_FALSE(is_cached('a'));
   EXPECT_FALSE(is_cached('b'));
   EXPECT_TRUE(is_cached('a'));
-  EXPECT_FALSE(is_cached('c'));
+  // The cache holds eight of its largest entry, although that exceeds its size.
+  for (const char letter : std::string_view("cdefghi")) EXPECT_FALSE(is_cached(letter));
   EXPECT_TRUE(is_cached('a'));
   EXPECT_FALSE(is_cached('b'));
 }

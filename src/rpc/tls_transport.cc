@@ -1,5 +1,6 @@
 #include "rpc/tls_transport.h"
 
+#include <algorithm>
 #include <charconv>
 
 #include "base/error.h"
@@ -10,9 +11,10 @@ namespace {
 
 // Returns the header of the first response that is no heartbeat. Counts heartbeats rather than elapsed time, so that a
 // pause of either process is not taken for a stall.
-HttpResponse skip_heartbeats(HttpConnection& connection, Milliseconds progress_timeout, ByteCount& byte_count) {
+HttpResponse skip_heartbeats(HttpConnection& connection, Milliseconds heartbeat_interval, Milliseconds stall_timeout,
+                             ByteCount& byte_count) {
   std::string counter;
-  for (int unchanged_count = 0; unchanged_count < kStallTimeoutFactor * kHeartbeatsPerTimeout;) {
+  for (int unchanged_count = 0; unchanged_count * heartbeat_interval < stall_timeout;) {
     HttpResponse response = connection.read_response_header();
     if (response.status != kHeartbeatStatus) return response;
     if (!response.headers.contains(kProgressHeader)) continue;
@@ -24,14 +26,17 @@ HttpResponse skip_heartbeats(HttpConnection& connection, Milliseconds progress_t
   byte_count.is_handler_stalled = true;
   throw Error(ErrorCode::kUnavailable,
               "it is alive, but its request made no progress for stall_timeout_ms={}; check its disks",
-              (kStallTimeoutFactor * progress_timeout).count());
+              stall_timeout.count());
 }
 
-HttpResponse read_final_response(HttpConnection& connection, const std::string& node, std::uint64_t max_reply_bytes,
+HttpResponse read_final_response(HttpConnection& connection, const std::string& node, const CallOptions& options,
                                  Milliseconds progress_timeout, ByteCount& byte_count) {
   try {
-    HttpResponse response = skip_heartbeats(connection, progress_timeout, byte_count);
-    response.body = connection.read_body(response.status == kReplyStatus ? max_reply_bytes : kMaxErrorMessageBytes);
+    HttpResponse response = skip_heartbeats(
+        connection, progress_timeout / kHeartbeatsPerTimeout,
+        std::clamp(options.stall_timeout, progress_timeout, kStallTimeoutFactor * progress_timeout), byte_count);
+    response.body =
+        connection.read_body(response.status == kReplyStatus ? options.max_reply_bytes : kMaxErrorMessageBytes);
     return response;
   } catch (const Error& error) {
     if (error.get_code() == ErrorCode::kUnavailable) throw;
@@ -92,8 +97,7 @@ std::string TlsTransport::call(const std::string& node, std::string_view request
                      byte_count, [&](HttpConnection& connection) {
                        byte_count.request_state = RequestState::kSent;
                        connection.write_request(header, request);
-                       response = read_final_response(connection, node, options.max_reply_bytes, progress_timeout_,
-                                                      byte_count);
+                       response = read_final_response(connection, node, options, progress_timeout_, byte_count);
                      });
   byte_count.request_state = RequestState::kAnswered;
   if (response.status != kReplyStatus) throw Error(get_error_code(response), "{}", response.body);

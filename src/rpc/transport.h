@@ -42,6 +42,8 @@ struct CallOptions {
   bool is_bulk = false;
   // If set, it is called whenever bytes arrive, and the peer also sends heartbeats at compute_fast_heartbeat_interval.
   std::function<void()> on_receive;
+  // For which the handler may make no progress. The transport limits it to 1 to kStallTimeoutFactor progress timeouts.
+  std::chrono::milliseconds stall_timeout = std::chrono::milliseconds::max();
 };
 
 // Grows with the duration of a call, so that its heartbeats stay within compute_call_byte_bound.

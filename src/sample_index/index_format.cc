@@ -48,8 +48,10 @@ SegmentSummary decode_summary(std::string_view bytes) {
   ByteReader reader(bytes, kDescription);
   SegmentSummary summary{.header = reader.read_value<SummaryHeader>()};
   const SummaryHeader& header = summary.header;
-  check_argument(header.format_version == kIndexFormatVersion, "cannot decode {}: format_version={}, expected {}",
-                 kDescription, header.format_version, kIndexFormatVersion);
+  const auto record_type = static_cast<std::uint32_t>(header.record_type);
+  check_argument(is_value_type(record_type) && header.format_version == get_index_format_version(header.record_type),
+                 "cannot decode {}: format_version={} and record_type={}, expected {} with float32 or {}", kDescription,
+                 header.format_version, record_type, kIndexFormatVersion, kNarrowIndexFormatVersion);
   check_argument(header.row_table_size_bytes >= get_priority_code_count(header),
                  "cannot decode {}: row_table_size_bytes={}, expected at least {}", kDescription,
                  header.row_table_size_bytes, get_priority_code_count(header));

@@ -11,9 +11,10 @@
 #include <vector>
 
 #include "base/buffer.h"
+#include "base/value_type.h"
 #include "sample_index/column_moments.h"
 
-// Version 2 of a segment's sample index. All values are little-endian. The store adds checksums.
+// A segment's sample index. All values are little-endian. The store adds checksums.
 //
 //   summary   SummaryHeader
 //             inliers' moments, then outliers': float64 weight, and unless it is 0, d means and d scatters
@@ -21,10 +22,12 @@
 //   body      records of the outliers in row order, then of the prefix: the inliers of lowest priority, ascending
 //             row table: a priority code per row, unless rows are short; then, for each row whose occurrence number is
 //             not 0, two varints: the difference from the previous such row's index, and that number
-//   record    RecordHeader, d float32 values
+//   record    RecordHeader, d values of the summary's record_type
 namespace coreset {
 
-inline constexpr std::uint32_t kIndexFormatVersion = 2;
+// Version 3 has narrow records. An index with float32 records has this version.
+inline constexpr std::uint16_t kIndexFormatVersion = 2;
+inline constexpr std::uint16_t kNarrowIndexFormatVersion = 3;
 
 // A row's score is weight * (constant + distance * a + z_score * z), where a is its squared distance to the inliers'
 // mean and z its largest squared z-score. Each term has the same sum, and the scores sum to the segment's row count.
@@ -35,7 +38,9 @@ struct ScoreFactors {
 };
 
 struct SummaryHeader {
-  std::uint32_t format_version = kIndexFormatVersion;
+  std::uint16_t format_version = kIndexFormatVersion;
+  ValueType record_type = ValueType::kFloat32;
+  std::uint8_t padding = 0;
   std::uint32_t dimension = 0;
   std::uint64_t partition_key = 0;
   std::uint64_t first_row = 0;
@@ -66,8 +71,16 @@ struct RecordHeader {
 };
 static_assert(sizeof(RecordHeader) == 24);
 
-constexpr std::size_t get_record_size_bytes(std::size_t dimension) {
-  return sizeof(RecordHeader) + dimension * sizeof(float);
+constexpr std::size_t get_record_size_bytes(std::size_t dimension, ValueType type = ValueType::kFloat32) {
+  return sizeof(RecordHeader) + dimension * get_value_size_bytes(type);
+}
+
+constexpr std::size_t get_record_size_bytes(const SummaryHeader& header) {
+  return get_record_size_bytes(header.dimension, header.record_type);
+}
+
+constexpr std::uint16_t get_index_format_version(ValueType record_type) {
+  return record_type == ValueType::kFloat32 ? kIndexFormatVersion : kNarrowIndexFormatVersion;
 }
 
 constexpr std::size_t get_block_record_count(std::size_t dimension) {

@@ -60,9 +60,8 @@ class BatchWriter {
   BatchWriter(std::size_t dimension, const IndexReader::BatchVisitor& visit_batch)
       : values_(get_batch_row_count(dimension), dimension), visit_batch_(visit_batch) {}
 
-  void add_row(const IndexedRow& row, const void* values) {
-    const std::span<float> destination = values_.get_row(rows_.size());
-    std::memcpy(destination.data(), values, destination.size_bytes());
+  void add_row(const IndexedRow& row, ValueType type, const char* values) {
+    widen_values(type, values, values_.get_row(rows_.size()));
     rows_.push_back(row);
     if (rows_.size() == values_.get_row_count()) flush_batch();
   }
@@ -89,7 +88,7 @@ class SegmentMerger {
         segment_index_(segment_index),
         range_(range),
         record_bytes_(record_bytes),
-        record_size_bytes_(get_record_size_bytes(reader.get_dimension())),
+        record_size_bytes_(get_record_size_bytes(summary_.header)),
         writer_(writer) {
     for (std::uint32_t index = 0; index < record_bytes.size() / record_size_bytes_; ++index) {
       IndexedRow& record = records_.emplace_back(RecordHeader{}, RowLocation{segment_index, index, 1});
@@ -129,7 +128,8 @@ class SegmentMerger {
       for (std::size_t index = 0; index < batch.size(); ++index) {
         if (!range_.contains(headers[index])) continue;
         write_records_before(headers[index].row_index);
-        writer_.add_row({headers[index], {segment_index_, headers[index].row_index, 0}}, buffer.get_row(index).data());
+        writer_.add_row({headers[index], {segment_index_, headers[index].row_index, 0}}, ValueType::kFloat32,
+                        reinterpret_cast<const char*>(buffer.get_row(index).data()));
       }
     }
     return candidates.size();
@@ -139,7 +139,8 @@ class SegmentMerger {
     for (; next_record_ < records_.size() && records_[next_record_].header.row_index < row_index; ++next_record_) {
       const IndexedRow& record = records_[next_record_];
       if (!range_.contains(record.header)) continue;
-      writer_.add_row(record, &record_bytes_[record.location.index * record_size_bytes_ + sizeof(RecordHeader)]);
+      writer_.add_row(record, summary_.header.record_type,
+                      &record_bytes_[record.location.index * record_size_bytes_ + sizeof(RecordHeader)]);
     }
   }
 
@@ -192,10 +193,10 @@ IndexReader::IndexReader(const SegmentSource& source, std::size_t dimension) : s
 
 std::uint64_t IndexReader::read_priority_range(std::size_t first_segment, std::span<const double> scales, double lower,
                                                double upper, const BatchVisitor& visit_batch) const {
-  const std::size_t record_size_bytes = get_record_size_bytes(dimension_);
   std::vector<IndexRange> ranges;  // Each segment's records, then its row table.
   for (std::size_t segment = first_segment; segment < first_segment + scales.size(); ++segment) {
     const auto& [header, inliers, outliers, block_priorities] = summaries_[segment];
+    const std::size_t record_size_bytes = get_record_size_bytes(header);
     const double threshold = upper * scales[segment - first_segment];
     const std::size_t block_count = std::ranges::lower_bound(block_priorities, threshold) - block_priorities.begin();
     const std::size_t prefix_count =
@@ -254,7 +255,6 @@ void IndexReader::read_rows(std::span<const RowLocation> locations, const RowVis
     }
   });
 
-  const std::size_t record_size_bytes = get_record_size_bytes(dimension_);
   std::vector<std::span<const std::size_t>> groups;
   std::vector<IndexRange> ranges;
   const auto is_same_segment = [&](std::size_t left, std::size_t right) {
@@ -262,15 +262,17 @@ void IndexReader::read_rows(std::span<const RowLocation> locations, const RowVis
   };
   for (const auto group : std::span(first_record, order.end()) | std::views::chunk_by(is_same_segment)) {
     const RowLocation& first = locations[group.front()];
+    const std::size_t record_size_bytes = get_record_size_bytes(summaries_[first.segment_index].header);
     groups.emplace_back(group);
     ranges.push_back({first.segment_index, first.index * record_size_bytes,
                       (locations[group.back()].index + 1 - first.index) * record_size_bytes});
   }
   Buffer<float> values(dimension_);
   read_ranges(source_, ranges, [&](std::size_t range_index, const std::string& bytes) {
+    const SummaryHeader& header = summaries_[ranges[range_index].segment_index].header;
     for (const std::size_t row : groups[range_index]) {
-      const std::size_t offset = locations[row].index * record_size_bytes - ranges[range_index].offset;
-      std::memcpy(values.data(), &bytes[offset + sizeof(RecordHeader)], dimension_ * sizeof(float));
+      const std::size_t offset = locations[row].index * get_record_size_bytes(header) - ranges[range_index].offset;
+      widen_values(header.record_type, &bytes[offset + sizeof(RecordHeader)], values);
       visit_row(row, values);
     }
   });

@@ -106,6 +106,23 @@ TEST(RowIdentityTest, RewriteThatReordersAndDeletesRowsKeepsTheSample) {
   EXPECT_GT(count_common(after, before), 0.99 * static_cast<double>(after.size()));
 }
 
+TEST(SampleIndexTest, NarrowRecordsGiveTheSourceRows) {
+  using enum ValueType;
+  for (const auto& [type, scale, offset] :
+       {std::tuple(kUint8, 1.0F, 150.0F), {kInt8, 1.0F, 0.0F}, {kFloat16, 0.125F, 0.0F}, {kBfloat16, 0x1p40F, 0.0F}}) {
+    Matrix rows = make_rows(6000, 21);
+    for (float& value : rows.get_mutable_view().get_values()) value = scale * (std::floor(200 * value) + offset);
+    MemorySegmentSource without_records("a", 0);
+    without_records.add_partition("1", rows);
+    MemorySegmentSource source("a");
+    source.add_partition("1", rows);
+    const SummaryHeader header = decode_summary(source.list_segments()[0].summary).header;
+    EXPECT_EQ(header.record_type, type);
+    EXPECT_GT(header.prefix_count, 50);
+    EXPECT_TRUE(read_range(source, 21, 0, 0.1) == read_range(without_records, 21, 0, 0.1));
+  }
+}
+
 TEST(SampleIndexTest, RowsReadDependOnNeitherIndexSizeNorThreadCount) {
   for (const std::size_t dimension : {1, 3, 16, 70}) {
     Matrix rows = make_irregular_rows(20'000, dimension);

@@ -195,23 +195,36 @@ class IndexBuilder {
     header_.priority_limit =
         order.size() > max_prefix_count ? order[max_prefix_count].first : std::numeric_limits<double>::infinity();
 
-    std::string body;
-    body.reserve((header_.outlier_count + header_.prefix_count) * record_size_bytes + row_table.size());
-    const auto append_row = [&](std::uint32_t row) {
-      append_value(body, RecordHeader{identities_[row], get_weight(row), scores_[row], row});
-      body += view_bytes(rows_.get_row(row));
-    };
+    std::vector<std::uint32_t> record_rows;
     for (std::uint32_t row = 0; row < rows_.row_count; ++row) {
-      if (is_outlier(row)) append_row(row);
+      if (is_outlier(row)) record_rows.push_back(row);
     }
     for (std::size_t rank = 0; rank < header_.prefix_count; ++rank) {
       if (rank % get_block_record_count(rows_.dimension) == 0) {
         summary_.block_priorities.push_back(std::nextafter(static_cast<float>(order[rank].first), 0.0F));
       }
-      append_row(order[rank].second);
+      record_rows.push_back(order[rank].second);
     }
-    body += row_table;
-    return body;
+    return encode_records(record_rows) + row_table;
+  }
+
+  std::string encode_records(std::span<const std::uint32_t> record_rows) {
+    if (segment_.allows_narrow_records && !record_rows.empty()) {
+      ExactValueTypes types;
+      for (const std::uint32_t row : record_rows) types.add_values(rows_.get_row(row));
+      header_.record_type = types.get_narrowest_type();
+      header_.format_version = get_index_format_version(header_.record_type);
+    }
+    const std::size_t record_size_bytes = get_record_size_bytes(header_);
+    std::string bytes;
+    bytes.reserve(record_rows.size() * record_size_bytes + header_.row_table_size_bytes);
+    for (const std::uint32_t row : record_rows) {
+      append_value(bytes, RecordHeader{identities_[row], get_weight(row), scores_[row], row});
+      const std::size_t offset = bytes.size();
+      bytes.resize(offset + record_size_bytes - sizeof(RecordHeader));
+      narrow_values(header_.record_type, rows_.get_row(row), &bytes[offset]);
+    }
+    return bytes;
   }
 
   const SegmentRows& segment_;

@@ -23,6 +23,7 @@ struct SegmentRows {
   MatrixView rows;                           // At least one, all finite.
   std::span<const std::uint64_t> checksums;  // compute_checksum(row).
   std::span<const double> weights;           // From 0 to the largest float32; empty if all are 1.
+  bool allows_narrow_records = true;         // Whether records get the narrowest type that holds their values.
 };
 
 // index_format.h specifies both parts.
@@ -31,7 +32,8 @@ struct SegmentIndex {
   std::string body;     // Jobs read ranges of it.
 };
 
-// The share of a segment's bytes that its index takes, apart from outliers and occurrence numbers beyond it.
+// The share of a segment's bytes that its index takes if both are float32, apart from outliers and occurrence numbers
+// beyond it. Narrower types have the same records.
 inline constexpr double kIndexSizeShare = 1.0 / 30;
 
 // `counter` has counted the partition's earlier segments, and counts this one. The result is deterministic, and takes

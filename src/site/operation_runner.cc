@@ -64,7 +64,8 @@ proto::SiteStatus OperationRunner::poll_operation(const proto::SiteOperation& op
   Runtime& runtime = get_system_runtime();
   std::shared_ptr<Attempt> attempt;  // Outlives the lock.
   std::unique_lock lock(mutex_);
-  const auto entry = attempts_.find(operation.operation_id());
+  const std::pair<std::string, std::string> key(operation.operation_id(), operation.replica_of());
+  const auto entry = attempts_.find(key);
   attempt = entry != attempts_.end() ? entry->second : std::make_shared<Attempt>();
   attempt->poll_time = runtime.get_monotonic_time();
   if (operation.is_cancelled()) {
@@ -89,7 +90,7 @@ proto::SiteStatus OperationRunner::poll_operation(const proto::SiteOperation& op
       ended_.notify_all();
     });
   }
-  attempts_[operation.operation_id()] = attempt;
+  attempts_[key] = attempt;
   const Milliseconds deadline = attempt->poll_time + Milliseconds(operation.wait_ms());
   while (attempt->status.state() == proto::SiteStatus::STATE_RUNNING && runtime.get_monotonic_time() < deadline) {
     ended_.wait_for(lock, kProgressInterval);

@@ -39,7 +39,7 @@ class OperationRunner {
   std::mutex mutex_;
   std::condition_variable ended_;
   // Last, since the threads use the other members. A running thread needs mutex_, so never join one under it.
-  std::map<std::string, std::shared_ptr<Attempt>> attempts_;
+  std::map<std::pair<std::string, std::string>, std::shared_ptr<Attempt>> attempts_;  // By ID and replica_of.
 };
 
 }  // namespace coreset

@@ -1,7 +1,7 @@
 #include "site/row_labeling.h"
 
 #include "base/hash.h"
-#include "storage/partitions/test_fixture.h"
+#include "storage/store/test_fixture.h"
 
 namespace coreset {
 namespace {

@@ -7,7 +7,7 @@
 #include "algorithm/sampling/site_sampler.h"
 #include "proto/protocol.pb.h"
 #include "rpc/job_log.h"
-#include "storage/partitions/segment_store.h"
+#include "storage/store/segment_store.h"
 
 namespace coreset {
 

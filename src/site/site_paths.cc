@@ -8,7 +8,9 @@
 
 #include "base/error.h"
 #include "base/file_descriptor.h"
+#include "base/object_uri.h"
 #include "formats/input_listing.h"
+#include "formats/input_tree.h"
 
 namespace coreset {
 namespace {
@@ -17,6 +19,13 @@ namespace fs = std::filesystem;
 
 // Linux's limit for one path.
 constexpr int kMaxLinkCount = 40;
+
+fs::path check_location(std::string_view text) {
+  fs::path path = normalize_location(text);
+  check_argument((text.starts_with('/') || is_object_uri(path)) && !text.contains('\0'),
+                 "path={:?}, expected an absolute path or an s3:// URI", text);
+  return path;
+}
 
 fs::path expand_pattern(const NodeConfig& site, std::string_view pattern) {
   std::string text;
@@ -31,8 +40,7 @@ fs::path expand_pattern(const NodeConfig& site, std::string_view pattern) {
     text += pattern.front();
     pattern.remove_prefix(1);
   }
-  check_argument(text.starts_with('/') && !text.contains('\0'), "path={:?}, expected an absolute path", text);
-  return text;
+  return check_location(text);
 }
 
 // Unlike weakly_canonical, it also follows a link to a missing file, and one that comes after a missing directory.
@@ -53,6 +61,7 @@ fs::path resolve_links(const fs::path& path, fs::path resolved, int& link_count)
 
 // Returns an empty path if the links cannot be resolved.
 fs::path resolve_links(const fs::path& path) {
+  if (is_object_uri(path)) return path;
   int link_count = 0;
   return resolve_links(path, {}, link_count);
 }
@@ -93,7 +102,8 @@ fs::path resolve_input_path(const NodeConfig& site, std::string_view pattern) {
     const fs::path path = std::move(pending.back());
     pending.pop_back();
     const bool is_new = visited_paths.insert(roots.resolve_path(path)).second;
-    if (std::error_code ignored; !is_new || !fs::is_directory(path, ignored)) continue;
+    // An object store has no links.
+    if (!is_new || is_object_uri(path) || !is_input_directory(path)) continue;
     const DirectoryListing listing = list_input_directory(path);
     pending.append_range(listing.directories);
     pending.append_range(listing.files);
@@ -101,11 +111,18 @@ fs::path resolve_input_path(const NodeConfig& site, std::string_view pattern) {
   return input_path;
 }
 
+fs::path check_input_file(const NodeConfig& site, std::string_view path) {
+  fs::path location = check_location(path);
+  std::ignore = RootSet(site, "input_roots", site.input_roots).resolve_path(location);
+  return location;
+}
+
 fs::path prepare_output_path(const NodeConfig& site, std::string_view pattern) {
   const RootSet roots(site, "output_roots", site.output_roots);
   fs::path path = roots.resolve_path(expand_pattern(site, pattern));
   // The temporary file is a sibling.
   std::ignore = roots.resolve_path(path.parent_path());
+  if (is_object_uri(path)) return path;
   std::error_code error;
   check_argument(!fs::exists(path, error) || fs::is_regular_file(path, error),
                  "cannot write output={}: expected a regular file or none", path.string());

@@ -6,7 +6,9 @@
 
 #include "base/message.h"
 #include "base/task_context.h"
+#include "rpc/request_log.h"
 #include "rpc/session_table.h"
+#include "site/copy_handler.h"
 #include "site/operation_runner.h"
 #include "site/site_session.h"
 
@@ -28,14 +30,20 @@ auto wait_on_error(ErrorCode code, const Operation& operation) {
 // One job's sessions at this node, one for each site that the node has served. Thread-safe.
 class JobSessions {
  public:
-  // The session is valid while this object lives.
-  SiteSession& open_session(const SegmentStore& node_store, const proto::SiteRequest& request,
-                            const CatalogClientFactory& open_catalog) {
+  std::shared_ptr<SiteSession> open_session(const SegmentStore& node_store, const proto::SiteRequest& request,
+                                            const CatalogClientFactory& open_catalog) {
     const std::scoped_lock lock(mutex_);
-    SiteSession& session =
-        entries_.try_emplace(request.version().site(), node_store, request, open_catalog).first->second.session;
-    if (stop_source_.stop_requested()) session.cancel_scans();
-    return session;
+    const std::string& site = request.version().site();
+    if (!entries_.contains(site)) entries_.emplace(site, std::make_shared<Entry>(node_store, request, open_catalog));
+    const std::shared_ptr<Entry>& entry = entries_.at(site);
+    if (stop_source_.stop_requested()) entry->session.cancel_scans();
+    return {entry, &entry->session};
+  }
+
+  // The next request chooses the site's objects again.
+  void close_session(const std::string& site) {
+    const std::scoped_lock lock(mutex_);
+    entries_.erase(site);
   }
 
   // All of a job's requests share one, since one may wait for the work of another.
@@ -44,7 +52,7 @@ class JobSessions {
   void cancel_scans() {
     stop_source_.request_stop();
     const std::scoped_lock lock(mutex_);
-    for (auto& [site, entry] : entries_) entry.session.cancel_scans();
+    for (auto& [site, entry] : entries_) entry->session.cancel_scans();
   }
 
  private:
@@ -60,7 +68,7 @@ class JobSessions {
   };
 
   std::mutex mutex_;
-  std::map<std::string, Entry> entries_;
+  std::map<std::string, std::shared_ptr<Entry>> entries_;
   std::stop_source stop_source_;
   std::shared_ptr<ProgressCounter> progress_ = std::make_shared<ProgressCounter>();
 };
@@ -108,6 +116,7 @@ struct SiteService::State {
   }
 
   proto::SiteReply dispatch_request(const proto::SiteRequest& request) {
+    const RequestLog log(request.job_id(), request);
     store.check_epoch(request.epoch());
     if (request.has_pin()) return check_pin(request);
     if (request.has_site_operation()) {
@@ -115,6 +124,12 @@ struct SiteService::State {
       proto::SiteReply reply;
       reply.set_payload(operations->poll_operation(parse_message<proto::SiteOperation>(request.site_operation()))
                             .SerializeAsString());
+      return reply;
+    }
+    if (request.has_copy_request()) {
+      proto::SiteReply reply;
+      reply.set_payload(
+          copies.handle_request(parse_message<proto::CopyRequest>(request.copy_request())).SerializeAsString());
       return reply;
     }
     if (request.has_release()) {
@@ -130,25 +145,42 @@ struct SiteService::State {
     const auto job =
         sessions.open_session(request.job_id(), request.epoch(), [] { return std::make_shared<JobSessions>(); });
     const TaskScope scope(job->get_task_context());
-    return job->open_session(store, request, open_catalog).handle_request(request, entry_cache);
+    try {
+      return job->open_session(store, request, open_catalog)->handle_request(request, entry_cache);
+    } catch (const Error& error) {
+      if (scrubber == nullptr || error.get_code() != ErrorCode::kDataLoss) throw;
+      const HeldDataset held{request.setup().dataset(), request.version().site()};
+      const auto view = read_site_view(store.locate_site(held.site).locate_dataset(held.dataset));
+      if (!view || !view->has_copy_settings()) throw;
+      scrubber->request_verification(held);
+      job->close_session(held.site);
+      throw Error(ErrorCode::kUnavailable, "{}; waiting for its repair from another copy", error.what());
+    }
   }
 
   SegmentStore& store;
   CatalogClientFactory open_catalog;
   OperationRunner* operations;
+  Scrubber* scrubber;
+  CopyHandler copies;
   SessionTable<JobSessions> sessions;
   EntryCache entry_cache{std::size_t{16} << 20};
 };
 
 SiteService::SiteService(SegmentStore& store, Runtime& runtime, CatalogClientFactory open_catalog,
-                         OperationRunner* operations)
-    : state_(new State{store, std::move(open_catalog), operations, SessionTable<JobSessions>(runtime)}) {}
+                         OperationRunner* operations, Scrubber* scrubber)
+    : state_(new State{store, open_catalog, operations, scrubber,
+                       CopyHandler(store, runtime, std::move(open_catalog), scrubber),
+                       SessionTable<JobSessions>(runtime)}) {}
 
 SiteService::~SiteService() = default;
 
 std::vector<std::string> SiteService::list_session_job_ids() const { return state_->sessions.list_job_ids(); }
 
-void SiteService::expire_sessions() { state_->sessions.expire_sessions(); }
+void SiteService::expire_sessions() {
+  state_->sessions.expire_sessions();
+  state_->copies.expire_transfers();
+}
 
 std::string SiteService::handle_request(std::string_view request) {
   return wait_on_error(ErrorCode::kResourceExhausted, [&] {

@@ -11,21 +11,22 @@
 namespace coreset {
 
 class OperationRunner;
+class Scrubber;
 class SegmentStore;
 
 // Answers a relay's requests from the rows of one site and of the replicas that its node holds. All of its memory is a
 // cache that a request can rebuild. Thread-safe.
 class SiteService {
  public:
-  // `store`, `runtime` and `operations` must outlive the service. Without `operations`, it serves only jobs.
+  // The arguments must outlive the service. Without `operations`, it runs none. `scrubber` learns of unreadable rows.
   SiteService(SegmentStore& store, Runtime& runtime, CatalogClientFactory open_catalog,
-              OperationRunner* operations = nullptr);
+              OperationRunner* operations = nullptr, Scrubber* scrubber = nullptr);
   ~SiteService();
 
   // A RequestHandler.
   [[nodiscard]] std::string handle_request(std::string_view request);
 
-  // Frees the sessions that have been idle for an hour.
+  // Frees the sessions that have been idle for an hour, and abandoned transfers.
   void expire_sessions();
 
   // Returns the jobs that hold memory here.

@@ -8,6 +8,7 @@ from pathlib import Path
 
 from history.api import ApiClient
 from history.catalog.run import CatalogOptions, record_catalog_run
+from history.fleet.run import FleetOptions, record_fleet_run
 from history.ingest_client import IngestClient
 from history.local_run import RunOptions, record_local_run
 from history.night_client import get_job_client_type
@@ -17,7 +18,9 @@ from history.site_audit import audit_site, erase_affected_jobs
 from history.workload import read_workload
 
 
-def add_options(parser: argparse.ArgumentParser, options_type: type[RunOptions | CatalogOptions]) -> None:
+def add_options(
+    parser: argparse.ArgumentParser, options_type: type[RunOptions | CatalogOptions | FleetOptions]
+) -> None:
     choices = {"job_store": ("sqlite", "postgresql"), "workload": ("appends", "nights")}
     for option in fields(options_type):
         flag = "--" + option.name.replace("_", "-")
@@ -35,6 +38,8 @@ def parse_arguments() -> argparse.Namespace:
     add_options(run, RunOptions)
     catalog = commands.add_parser("catalog", help="likewise, with concurrent commands and damage to the catalog's log")
     add_options(catalog, CatalogOptions)
+    fleet = commands.add_parser("fleet", help="likewise, with nights of --all-sites commands, series and copies")
+    add_options(fleet, FleetOptions)
     ingest = commands.add_parser("ingest", help="load one site of a running cluster, then keep changing its data")
     ingest.add_argument("--site", required=True)
     jobs = commands.add_parser("jobs", help="run jobs on a running cluster, one at a time")
@@ -46,7 +51,7 @@ def parse_arguments() -> argparse.Namespace:
     check = commands.add_parser("check", help="check the histories in and below a directory")
     for command in (ingest, jobs, audit, erase):
         command.add_argument("--config", type=Path, required=True, help="the cluster's TOML file")
-    for command in (run, catalog, ingest, jobs, audit, erase, check):
+    for command in (run, catalog, fleet, ingest, jobs, audit, erase, check):
         command.add_argument("directory", type=Path, help="holds workload.json and the histories")
     return parser.parse_args()
 
@@ -87,6 +92,9 @@ def main() -> int:
     elif arguments.command == "catalog":
         values = {option.name: getattr(arguments, option.name) for option in fields(CatalogOptions)}
         record_catalog_run(CatalogOptions(**values), arguments.directory.resolve())
+    elif arguments.command == "fleet":
+        values = {option.name: getattr(arguments, option.name) for option in fields(FleetOptions)}
+        record_fleet_run(FleetOptions(**values), arguments.directory.resolve())
     elif arguments.command != "check":
         run_client(arguments)
         return 0

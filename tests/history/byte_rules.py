@@ -1,6 +1,7 @@
 """The rules for a job's reported bytes."""
 
 import math
+import re
 from collections import Counter
 from collections.abc import Iterator
 
@@ -9,10 +10,11 @@ from history.operations import Json, Violation
 
 BYTE_COUNTERS = ("total", "cross_region")
 MAX_PLAN_GROWTH = 1.25  # Of an inherited plan's reservoir.
+# The renewal reasons that a job finds before it fetches a reservoir.
+EARLY_RENEWAL_PATTERN = re.compile("other regions have rows|of the weight is new|had to enlarge|stored plan is missing")
 RELEASE_DELAY_SECONDS = 2
 RELEASE_BYTES_PER_CONNECTION = 2048  # A TLS handshake and one call.
-MAX_NOTIFICATION_BYTES = 2 * RELEASE_BYTES_PER_CONNECTION  # One connection to the relay, and one to the site.
-HEARTBEAT_BYTES_PER_SECOND = 256  # Two heartbeats on each of them, at a progress timeout of 2 s.
+HEARTBEAT_BYTES_PER_SECOND = 128  # Two heartbeats on one connection, at a progress timeout of 2 s.
 MAX_ENCODED_BITS_PER_VALUE = 16  # Half of float32, including every message that is not a row.
 
 
@@ -34,9 +36,10 @@ def check_encodings(report: Json) -> Iterator[Violation]:
     """Divides all that the sites and the relays sent in a job without faults by the reservoir's and coreset's sizes.
 
     No step is left out. Cached rows count as sent, so that the row cache cannot hide a wasteful encoding.
-    A job that has abandoned an inherited plan has also fetched that plan's reservoir.
+    A job that has abandoned an inherited plan has also fetched its reservoir, except after EARLY_RENEWAL_PATTERN.
     """
-    has_abandoned_plan = bool((report.get("plan") or {}).get("renewal_reason"))
+    renewal_reason = (report.get("plan") or {}).get("renewal_reason")
+    has_abandoned_plan = renewal_reason and not EARLY_RENEWAL_PATTERN.search(renewal_reason)
     for is_site_link, key in ((True, "reservoir_row_count"), (False, "coreset_row_count")):
         step_sizes = Counter({"reuse": 0 if is_site_link else report["reuse"]["size_bytes"]})
         for link in report["links"]:
@@ -53,8 +56,8 @@ def check_metered_bytes(model: Model) -> Iterator[Violation]:
     """The reported bytes equal the emulator's count without notifications and log entries, or exceed it and say so."""
     calls = [call for log in model.get_operations("notifications") for call in log.result["calls"]]
     for call in calls:  # The coordinator states these sizes itself, so they must not be able to hide a job's bytes.
-        limit_bytes = MAX_NOTIFICATION_BYTES + int(HEARTBEAT_BYTES_PER_SECOND * (call["end"] - call["start"]))
-        limit_bytes *= max(call["site_count"], 1)
+        connection_bytes = RELEASE_BYTES_PER_CONNECTION + HEARTBEAT_BYTES_PER_SECOND * (call["end"] - call["start"])
+        limit_bytes = int(connection_bytes * (1 + max(call["site_count"], 1)))  # To the relay, and to each site.
         if not call["is_upper_bound"] and call["bytes"]["total"] > limit_bytes:
             yield Violation("byte_count", f"notification={call}, expected at most {limit_bytes} bytes")
     for meter in model.get_operations("meter"):

@@ -64,7 +64,7 @@ class ProcessFaultDriver:
                 self.fail_leader(str(self._random.choice(actions)), seconds)
             else:
                 actions = ["cut", "stalled", *([] if role == "region" else ["kill", "kill", "pause", "throttle"])]
-                self._fail_target(role, target, str(self._random.choice(actions)), seconds)
+                self.fail_target(role, target, str(self._random.choice(actions)), seconds)
 
     def run_at_short_steps(self, should_stop: Callable[[], bool], interval_seconds: float) -> None:
         """Kills a site or relay when a job is seen in a step that faults at random times rarely reach."""
@@ -74,7 +74,7 @@ class ProcessFaultDriver:
             target = str(self._random.choice(self._targets[role]))
             while not (should_stop() or self._has_job_in_short_step()):
                 time.sleep(0.02)
-            self._fail_target(role, target, "kill", 0)
+            self.fail_target(role, target, "kill", 0)
 
     def _has_job_in_short_step(self) -> bool:
         jobs = self._api.call("GET", "/v1/jobs?limit=8").parse_json()["jobs"]
@@ -86,7 +86,7 @@ class ProcessFaultDriver:
         with self._cluster.target_locks["coordinators"]:
             leader = wait_until(self._api.find_leader, "a leader")
             if self._database is None:
-                self._fail_target("coordinator", leader, action, seconds)
+                self.fail_target("coordinator", leader, action, seconds)
                 return
             with self._history.record_operation("fault", action=action, role="coordinator", target=leader) as result:
                 if action == "crash_database":
@@ -104,7 +104,7 @@ class ProcessFaultDriver:
                     time.sleep(seconds / 2)
                     self._cluster.send_signal(leader, signal.SIGCONT)
 
-    def _fail_target(self, role: str, target: str, action: str, seconds: float) -> None:
+    def fail_target(self, role: str, target: str, action: str, seconds: float) -> None:
         cluster = self._cluster
         with (
             cluster.target_locks[target],
@@ -179,8 +179,8 @@ class DiskFaultDriver:
         def flip_values(paths: list[Path]) -> None:
             for path in paths:
                 with suppress(FileNotFoundError):
-                    values = np.memmap(path, np.uint32, "r+", offset=ROWS_HEADER_BYTES)
-                    values[::1009] ^= 1 << 22  # The top mantissa bit, so the values stay finite.
+                    values = np.memmap(path, np.uint8, "r+", offset=ROWS_HEADER_BYTES)
+                    values[2 :: 4 * 1009] ^= 1 << 6  # The top mantissa bit of float32, so the values stay finite.
 
         with self._record_fault("damage_rows"):
             paths = list(self._store.glob("**/dataset-*/*.rows"))

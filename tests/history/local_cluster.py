@@ -28,6 +28,15 @@ def wait_until_stopped(process_id: int) -> None:
     wait_until(has_stopped, f"all threads of process_id={process_id} to stop")
 
 
+def signal_children(process_id: int, signal_number: signal.Signals) -> list[int]:
+    """Returns the IDs of the child processes."""
+    output = subprocess.run(["ps", "-o", "pid=", "--ppid", str(process_id)], capture_output=True, check=False).stdout
+    for child_id in (child_ids := [*map(int, output.split())]):
+        with suppress(ProcessLookupError):
+            os.kill(child_id, signal_number)
+    return child_ids
+
+
 class LocalCluster:
     """A context manager. `options` are those of `coreset cluster up`, and `limits` the keys of `[limits]`."""
 
@@ -98,8 +107,14 @@ class LocalCluster:
         return process_id
 
     def stop_node(self, name: str) -> None:
-        """After this, the node changes no file until it receives SIGCONT or is restarted."""
-        wait_until_stopped(self.send_signal(name, signal.SIGSTOP))
+        """After this, neither the node nor its operations change a file until `resume_node` or `restart_node`."""
+        wait_until_stopped(process_id := self.send_signal(name, signal.SIGSTOP))
+        for child_id in signal_children(process_id, signal.SIGSTOP):
+            wait_until_stopped(child_id)
+
+    def resume_node(self, name: str) -> None:
+        signal_children(self.get_process_id(name), signal.SIGCONT)
+        self.send_signal(name, signal.SIGCONT)
 
     def restart_node(self, name: str) -> None:
         process_id = self.send_signal(name, signal.SIGKILL)

@@ -69,9 +69,11 @@ def list_stored_files(store_directory: Path) -> Iterable[Path]:
 
 
 def list_registered_files(store_directory: Path) -> Iterable[Path]:
-    """Yields the Parquet files whose paths occur in an object's header."""
+    """Yields the Parquet files whose paths occur in the header of an object without stored rows."""
     for header in store_directory.rglob("*.header"):
-        yield from (Path(path.decode()) for path in re.findall(rb"/[\w./-]+\.parquet", header.read_bytes()))
+        if header.with_suffix(".rows").exists():
+            continue
+        yield from (Path(path.decode()) for path in re.findall(rb"/[\w./=-]+\.parquet", header.read_bytes()))
 
 
 def find_markers(store_directory: Path, list_files: Callable[[Path], Iterable[Path]] = list_stored_files) -> list[int]:

@@ -5,11 +5,11 @@ import shutil
 import signal
 import subprocess
 import tempfile
-from contextlib import suppress
 from pathlib import Path
 from typing import Self
 
 from history.api import wait_until
+from history.local_cluster import signal_children
 
 
 class PostgresqlServer:
@@ -84,9 +84,7 @@ class PostgresqlServer:
         """Signals the server and each of its child processes."""
         server_id = int((self.directory / "data/postmaster.pid").read_text().split()[0])
         os.kill(server_id, signal_number)
-        for child_id in subprocess.check_output(["ps", "-o", "pid=", "--ppid", str(server_id)]).split():
-            with suppress(ProcessLookupError):
-                os.kill(int(child_id), signal_number)
+        signal_children(server_id, signal_number)
 
     def run_statement(self, statement: str) -> str:
         return subprocess.check_output(["psql", "-XAt", self.url, "-c", statement], text=True).strip()

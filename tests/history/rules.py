@@ -1,4 +1,4 @@
-"""The rules that need only the history. docs/testing.md maps each rule to its promise."""
+"""The rules that need only the history. docs/testing.md lists what they check for each promise."""
 
 import math
 import re

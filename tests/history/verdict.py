@@ -7,6 +7,8 @@ from pathlib import Path
 from history.catalog.record import Record
 from history.catalog.run import HISTORY_NAME
 from history.catalog.verdict import check_record
+from history.fleet.rules import check_fleet_record
+from history.fleet.run import HISTORY_NAME as FLEET_HISTORY_NAME
 from history.model import Model
 from history.operations import Json, Operation, Verdict, read_operations
 from history.reference import Measurements, check_against_reference
@@ -23,6 +25,8 @@ def read_model(history_directory: Path) -> Model:
 def check_directory(history_directory: Path) -> Verdict:
     if (path := history_directory / HISTORY_NAME).exists():
         return check_record(Record(read_operations([path])))
+    if (path := history_directory / FLEET_HISTORY_NAME).exists():
+        return check_fleet_record(Record(read_operations([path])))
     model = read_model(history_directory)
     measurements = Measurements()
     with tempfile.TemporaryDirectory(prefix="coreset-reference-") as directory:

@@ -71,3 +71,22 @@ def test_regions_select_the_sites_of_a_job(fleet):
         assert job["result"]["point_count"] == 150 - 50 * len(excluded_sites)
     with pytest.raises(coreset.InvalidArgumentError, match="region=north"):
         fleet.client.submit_job(3, excluded_regions=["north"])
+
+
+def test_done_job_that_a_restore_returns_as_unfinished_is_not_skipped(fleet, tmp_path):
+    fleet.ingest_everywhere(50, partition="1")
+    fleet.run_job(3, series="nightly")
+    job_id = fleet.client.submit_job(3, series="nightly", last_partition="2")["job_id"]
+    fleet.back_up_job_store(tmp_path / "backup")
+    fleet.ingest_everywhere(60, partition="2")
+    fleet.client.wait_for_job(job_id)
+    centers = fleet.client.fetch_centers(job_id)
+    coreset.drop_partitions("2", site=A, config_path=fleet.config_path, purge=True)
+    fleet.restore_job_store(tmp_path / "backup")
+    with pytest.raises(coreset.CoresetError, match="was purged"):
+        fleet.client.wait_for_job(job_id)
+
+    with pytest.raises(coreset.NotFoundError, match=f"job_id={job_id}, which .*restore.*--initial-centers"):
+        fleet.client.submit_job(3, series="nightly")
+    job_id = fleet.run_job(3, series="nightly", initial_centers=centers)["job_id"]
+    assert get_warm_start(fleet.run_job(3, series="nightly")) == job_id

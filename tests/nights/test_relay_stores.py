@@ -1,6 +1,7 @@
 """Relays keep a night's rows on their disks, until a purge or the deletion of the last job that used them."""
 
 import json
+import re
 
 import numpy as np
 import pytest
@@ -87,3 +88,17 @@ def test_purge_lists_an_unreachable_relay_until_it_has_erased_the_rows(nights):
     third = run_night(nights, 2, second)
     assert not third["plan"]["is_inherited"]
     assert run_night(nights, 3, third)["plan"]["is_inherited"]
+
+
+def test_relay_under_a_tight_memory_limit_gives_the_same_result(fleet):
+    rows = np.random.default_rng(0).standard_normal((40_000, 64), dtype=np.float32)
+    fleet.ingest_rows(Fleet.C, rows)
+    options = {"k": 20, "allow_empty_sites": True}
+    peak_bytes = fleet.client.estimate_job(**options)["memory_bytes"]["relay"]
+    expected_digest = fleet.run_job(**options)["digest"]
+    limit_mib = (peak_bytes >> 20) - 1
+    with fleet.stop_nodes():
+        text = fleet.config_path.read_text()
+        fleet.config_path.write_text(re.sub(r"relay_memory_mib = .*", f"relay_memory_mib = {limit_mib}", text))
+
+    assert fleet.run_job(**options)["digest"] == expected_digest

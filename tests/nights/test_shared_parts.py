@@ -7,8 +7,9 @@ from contextlib import closing
 import numpy as np
 import pytest
 
-from harness.commands import run_command, start_cluster
+from harness.commands import CommandError, run_command, start_cluster
 from harness.datasets import Shape
+from harness.evaluation import compute_coreset_error
 from harness.night_kinds import write_days
 from harness.night_runner import NightRunner
 from harness.nights import select_window
@@ -40,6 +41,19 @@ class Nights:
         with closing(sqlite3.connect(self.directory / "cluster" / "jobs.sqlite", timeout=60)) as database, database:
             return database.execute(statement, parameters).fetchall()
 
+    def damage_parts(self, output, operator, later_output):
+        """Damages one part of each slice of `output` that is IN, or NOT IN, `later_output`."""
+        self.execute(
+            "UPDATE chunks SET checksum = 0 WHERE job_id = ? AND key LIKE 'coreset/%/1'"
+            f" AND key {operator} (SELECT key FROM blobs WHERE job_id = ?)",
+            output.report["job_id"],
+            later_output.report["job_id"],
+        )
+
+    def has_inherited_clusters(self, output):
+        statement = "SELECT holder_id <> job_id FROM blobs WHERE job_id = ? AND key = 'partition_centers'"
+        return self.execute(statement, output.report["job_id"])[0][0] == 1
+
     def count_stored_bytes(self, output):
         """Of the values that the job's result lists and that it wrote itself."""
         return self.execute(
@@ -57,6 +71,10 @@ def nights(tmp_path):
 
 def get_reused_share(output):
     return output.report["reuse"]["row_count"] / output.report["coreset_row_count"]
+
+
+def compute_cost(output, centers):
+    return output.weights @ np.min([((output.points - center) ** 2).sum(axis=1) for center in centers], axis=0)
 
 
 def assert_equal_outputs(output, expected):
@@ -86,13 +104,83 @@ def test_ordinary_night_stores_only_its_new_parts_and_outlives_the_job_that_stor
 def test_damaged_linked_parts_are_sent_again(nights):
     first = nights.run_night(0, None)
     expected = nights.run_night(1, first)
-    nights.execute("UPDATE chunks SET checksum = 0 WHERE job_id = ? AND key LIKE 'coreset/%/1'", first.report["job_id"])
+    nights.damage_parts(first, "IN", expected)
 
     output = nights.run_night(1, first)
 
     assert output.report["plan"]["is_inherited"]
     assert get_reused_share(output) < get_reused_share(expected) - 0.2
     assert_equal_outputs(output, expected)
+
+
+def test_inherited_moments_calibrate_like_those_of_all_rows_which_replace_them_after_damage(nights):
+    first = nights.run_night(0, None)
+    inherited = nights.run_night(1, first)
+    nights.damage_parts(first, "NOT IN", inherited)
+
+    exact = nights.run_night(1, first)
+
+    assert nights.has_inherited_clusters(inherited)
+    assert not nights.has_inherited_clusters(exact)
+    assert np.array_equal(inherited.centers, exact.centers)
+    assert inherited.weights.sum() == pytest.approx(exact.weights.sum(), rel=1e-9)
+    random = np.random.default_rng(0)
+    deviation = np.sqrt(exact.report["estimated_cost"] / exact.weights.sum() / DAY_SHAPE.dimension)
+    for centers in (
+        exact.centers,
+        exact.centers[::4],
+        exact.centers + random.normal(0, deviation, exact.centers.shape),
+    ):
+        assert compute_cost(inherited, centers) == pytest.approx(compute_cost(exact, centers), rel=1e-3)
+
+    # The damage has changed the weights, so a rerun must not report them as the original's.
+    with pytest.raises(CommandError, match=r"gave digest=\w+, expected"):
+        nights.run_command("rerun", inherited.report["job_id"], wait=True)
+    nights.damage_parts(first, "IN", inherited)
+    assert_equal_outputs(nights.run_night(1, first), exact)
+
+
+def test_inherited_night_is_calibrated_if_a_small_distant_group_holds_most_of_a_clusters_cost(tmp_path):
+    random = np.random.default_rng(0)
+    means = random.normal(0, 1000, (DAY_SHAPE.k, 8))
+    for day in range(WINDOW_DAY_COUNT + 1):
+        (directory := tmp_path / "input" / "region" / "site" / f"day={day:03}").mkdir(parents=True)
+        rows = random.normal(random.choice(means, DAY_SHAPE.row_count))
+        rows[:30] = random.normal(means[0] + 100, 1, (30, 8))
+        np.save(directory / "rows.npy", rows.astype(np.float32))
+
+    with start_cluster(tmp_path / "cluster", layout=tmp_path / "input", threads=2):
+        nights = Nights(tmp_path)
+        output = nights.run_night(1, nights.run_night(0, None))
+
+    assert output.report["plan"]["is_inherited"]
+    assert compute_cost(output, output.centers) == pytest.approx(output.report["estimated_cost"], rel=1e-3)
+
+
+def test_coreset_holds_epsilon_if_a_new_group_lies_between_the_earlier_and_the_current_boundary(tmp_path):
+    """The center at 1 moves to 0.96 on the first night. The group of the second is then nearer to it than to -1."""
+    random = np.random.default_rng(0)
+    days = []
+    for day in range(WINDOW_DAY_COUNT + 2):
+        means = np.array([[-1, 0], [0.5 if day == WINDOW_DAY_COUNT else 1, 0], [0, 10], [0, -10], [-0.01, 0]])
+        labels = np.repeat(range(5), [1500, 1500, 1500, 1500, 1200 * (day > WINDOW_DAY_COUNT)])
+        rows = random.normal(0, 0.044, (len(labels), 128)).astype(np.float32)
+        rows[:, 0] = 0
+        rows[:, :2] += means[labels]
+        days.append(rows)
+        (directory := tmp_path / "input" / "region" / "site" / f"day={day:03}").mkdir(parents=True)
+        np.save(directory / "rows.npy", rows)
+
+    with start_cluster(tmp_path / "cluster", layout=tmp_path / "input", threads=2):
+        nights, output = Nights(tmp_path), None
+        for first_day in range(3):
+            output = nights.runner.run_night(nights.select_partitions(first_day), output, k=4)
+
+    assert output.report["plan"]["is_inherited"]
+    for positions in ((-2.4, 0.6), (-0.6, 2.4)):
+        centers = np.zeros((4, 128))
+        centers[:2, 0], centers[2:, 1] = positions, (10, -10)
+        assert abs(compute_coreset_error(np.concatenate(days[2:]), output, centers)) <= 0.01
 
 
 def test_slices_that_lose_a_partition_and_new_plans_reuse_their_rows(nights):

@@ -12,6 +12,7 @@ from pathlib import Path
 import pyarrow.parquet as pq
 import pytest
 from fleet import Fleet, make_rows, write_table
+from interface_support import REPOSITORY
 
 import coreset
 from harness.product import build_command
@@ -278,6 +279,24 @@ def test_export_equals_the_local_one_and_survives_a_restart(fleet, assign_job_id
     process = run_everywhere(fleet, "export-labels", assign_job_id, output=output, first_partition=DAY_2)
     assert (process.returncode, process.stdout.splitlines()[1]) == (0, "wrote 300 labels")
     assert run_everywhere(fleet, "export-labels", assign_job_id, output=output.with_name("all.parquet")).returncode == 2
+
+
+def test_delayed_process_of_an_ended_export_leaves_a_later_export_unchanged(fleet, assign_job_id):
+    output = fleet.output_root / "{site}.parquet"
+    operation = fleet.finish_operation(fleet.client.export_labels(assign_job_id, output))
+    fleet.finish_operation(fleet.client.export_labels(assign_job_id, output, first_partition=DAY_2))
+    path = fleet.output_root / f"{A}.parquet"
+    expected_bytes = path.read_bytes()
+
+    # The first operation's process, as on a host that was frozen since the daemon started it.
+    parameters = f'job_id: "{assign_job_id}" output: "{output}"'
+    text = f'operation_id: "{operation["operation_id"]}" kind: OPERATION_KIND_EXPORT parameters {{ {parameters} }}'
+    encode = ["protoc", "--encode=coreset.proto.SiteOperation", "proto/operation.proto"]
+    message = subprocess.check_output(encode, input=text.encode(), cwd=REPOSITORY)
+    status = subprocess.check_output(build_command("site-operation", config=fleet.config_path, site=A), input=message)
+    assert path.read_bytes() == expected_bytes
+    assert b"no longer waits for site=" in status
+    assert not list(path.parent.glob(".*"))
 
 
 def test_site_writes_only_below_its_output_roots(fleet, assign_job_id, tmp_path):

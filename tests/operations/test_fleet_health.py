@@ -96,6 +96,33 @@ def test_dead_paused_and_misconfigured_nodes_are_named_without_a_job(deployment:
     assert "down: no answer" in lines[4]
 
 
+def test_a_holder_without_the_api_token_stands_in_for_a_dead_site_and_its_missing_copies_raise_an_alert(
+    deployment: Deployment, rows: np.ndarray, tmp_path: Path
+) -> None:
+    deployment.node_keys["b"] = f', input_roots = ["{tmp_path}/{{site}}"], output_roots = ["{tmp_path}/{{site}}"]'
+    deployment.write_config("ab")
+    deployment.copy_files("b")
+    client = deployment.create_client()
+    labels = client.wait_for_job(client.assign_labels(run_job(client)["job_id"])["job_id"])
+    run_command("dataset", "set", config=deployment.config_path, copy_count=2, wait_seconds=100)
+    healthy = scrape_metrics(deployment)
+    assert healthy['coreset_dataset_missing_copies{dataset="default"}'] == 0
+    with pytest.raises(coreset.PermissionDeniedError):
+        deployment.ingest_rows("b", rows[:1] + 1, replica_of="a")
+
+    deployment.stop_node("a")
+    (tmp_path / "a").mkdir()
+    np.save(tmp_path / "a/rows.npy", rows[:7] + 1)
+    options = {"sites": ["a"], "site_timeout_seconds": 1}
+    export = client.export_labels(labels["job_id"], f"{tmp_path}/{{site}}/labels.parquet", **options)
+    assert client.wait_for_operation(export["operation_id"])["label_count"] == 100
+    ingest = client.ingest_files(f"{tmp_path}/{{site}}/rows.npy", **options)
+    assert client.wait_for_operation(ingest["operation_id"])["added_row_count"] == 7
+    client.set_copies(dead_node_seconds=20)
+    wait_until(lambda: client.get_copies()["missing_copy_count"] == 3)
+    check_alerts(tmp_path / "rule_test.yml", healthy, scrape_metrics(deployment), ["NodeDown", "CopiesMissing"])
+
+
 def test_alerts_fire_on_the_metrics_of_real_faults(deployment: Deployment, rows: np.ndarray, tmp_path: Path) -> None:
     path = tmp_path / "rule_test.yml"
     client = deployment.create_client()

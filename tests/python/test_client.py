@@ -44,6 +44,17 @@ def test_output_equals_that_of_the_fetch_command(cluster, tmp_path):
     assert [entry["job_id"] for entry in client.list_jobs()] == [rerun["job_id"]]
 
 
+def test_coreset_is_mapped_from_a_file_or_not_downloaded(cluster, tmp_path):
+    model = coreset.CoresetKMeans(4).fit(coreset.Dataset(cluster.client, fetch_coreset=False))
+    output = cluster.client.fetch_output(model.job_id_, scratch_directory=tmp_path)
+    assert not hasattr(model, "coreset_points_")
+    np.testing.assert_array_equal(model.cluster_centers_, output.centers)
+    assert isinstance(output.coreset_points, np.memmap)
+    np.testing.assert_array_equal(output.coreset_points, cluster.client.fetch_output(model.job_id_).coreset_points)
+    with pytest.raises(coreset.InvalidArgumentError, match="scratch_directory"):
+        cluster.client.fetch_output(model.job_id_, scratch_directory=tmp_path / "missing")
+
+
 def test_option_that_would_be_misread_is_refused(cluster, rows):
     options = {"site": cluster.site_names[0], "config_path": cluster.config_path}
     with pytest.raises(coreset.InvalidArgumentError, match="replace='false'"):

@@ -10,7 +10,7 @@ from sklearn.base import clone
 from sklearn.exceptions import NotFittedError
 from sklearn.pipeline import make_pipeline
 from sklearn.preprocessing import StandardScaler, normalize
-from sklearn.utils.estimator_checks import parametrize_with_checks
+from sklearn.utils.estimator_checks import estimator_checks_generator
 
 import coreset
 import coreset.estimator
@@ -169,11 +169,15 @@ def test_unix_times_get_exact_labels_or_a_refusal_that_names_the_column(k, tmp_p
         model.fit(pa.table({"time": np.append(times, 0)}))
 
 
-@parametrize_with_checks(
-    [make_model(n_clusters=3)],
-    expected_failed_checks=lambda _: {
-        "check_sample_weight_equivalence_on_dense_data": "as in KMeans, the order of the centers depends on the rows"
-    },
+# As in KMeans, the order of the centers depends on the rows, so the omitted check passes or fails by chance.
+# test_sample_weight_acts_like_repeated_rows covers the weights.
+@pytest.mark.parametrize(
+    ("estimator", "check"),
+    [
+        pytest.param(estimator, check, id=check.func.__name__)
+        for estimator, check in estimator_checks_generator(make_model(n_clusters=3))
+        if check.func.__name__ != "check_sample_weight_equivalence_on_dense_data"
+    ],
 )
 def test_estimator_follows_the_conventions_of_scikit_learn(estimator, check):
     check(estimator)

@@ -10,7 +10,7 @@ import pytest
 from fixture_values import CLUSTER_OPTIONS, read_job, read_labels, summarize_centers
 
 import coreset
-from harness.product import BINARY_DIRECTORY, run_command
+from harness.product import run_command
 from polling import wait_until
 
 
@@ -30,11 +30,6 @@ def fixture_directory(request):
 @pytest.fixture
 def expected(fixture_directory):
     return json.loads((fixture_directory / "expected.json").read_text())
-
-
-@pytest.fixture(autouse=True)
-def select_program(monkeypatch):
-    monkeypatch.setenv("CORESET_PROGRAM", str(BINARY_DIRECTORY / "coreset"))
 
 
 def copy_cluster(fixture_directory, tmp_path):
@@ -94,6 +89,20 @@ def test_stored_versions_hold_the_ingested_rows_and_ids(cluster, expected, datas
     labels = read_labels(cluster, assign_job_id, expected["site"], tmp_path)
     assert labels["id"] == list(ids)
     np.testing.assert_array_equal(client.fetch_centers(job_id)[labels["label"]], rows)
+
+
+def test_copies_of_stored_objects_give_the_same_job_and_labels(cluster, expected, tmp_path):
+    client, site = cluster.client, expected["site"]
+    wait_until(lambda: not list(cluster.config_path.parent.rglob("manifest-*")))
+    job = client.wait_for_job(client.submit_job(2, dataset="strings", allow_empty_sites=True)["job_id"])
+    assign_job_id = client.wait_for_job(client.assign_labels(job["job_id"])["job_id"])["job_id"]
+    labels = read_labels(cluster, assign_job_id, site, tmp_path)
+    client.set_copies(2, dataset="strings")
+    wait_until(lambda: site not in [entry["site"] for entry in client.get_copies("strings")["incomplete_sites"]])
+    run_command("cluster", "link", directory=cluster.config_path.parent, node=site, state="cut")
+    rerun = client.wait_for_job(client.rerun_job(job["job_id"])["job_id"])
+    assert client.fetch_report(rerun["job_id"])["digest"] == client.fetch_report(job["job_id"])["digest"]
+    assert read_labels(cluster, assign_job_id, "region-0/site-2", tmp_path, replica_of=site) == labels
 
 
 def test_catalog_lists_the_stored_partitions_without_a_command(cluster, expected):

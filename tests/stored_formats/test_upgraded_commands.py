@@ -18,31 +18,31 @@ import subprocess
 from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 
-import numpy as np
 import psutil
-import pyarrow as pa
 import pytest
 from fixture_values import CLUSTER_OPTIONS, read_labels
 from interface_support import set_node_state
+from upgrade_commands import (
+    REPLICA,
+    SITE,
+    count_job_rows,
+    ingest_table,
+    list_files_with_rows,
+    list_row_counts,
+    submit_job,
+)
 
 import coreset
 from coreset.program import start_program, stop_program
-from harness.product import BINARY_DIRECTORY, run_command
+from harness.product import run_command
 from history.postgresql import PostgresqlServer
 from polling import wait_until
 
 FIXTURE_DIRECTORY = Path(__file__).parent / "upgrade-3"
-SITE, REMOTE_SITE, REPLICA = "region-0/site-0", "region-1/site-1", "region-0/site-2"
-
-
-def make_table(row_count):
-    rows = np.random.default_rng(row_count).normal(size=(row_count, 2))
-    return pa.table({"x": rows[:, 0], "y": rows[:, 1]})
 
 
 @pytest.fixture
-def directory(tmp_path, monkeypatch):
-    monkeypatch.setenv("CORESET_PROGRAM", str(BINARY_DIRECTORY / "coreset"))
+def directory(tmp_path):
     return shutil.copytree(FIXTURE_DIRECTORY / "cluster", tmp_path / "cluster")
 
 
@@ -52,36 +52,8 @@ def cluster(directory):
         yield cluster
 
 
-def ingest_table(cluster, dataset, row_count, holder=SITE, **options):
-    options |= {"site": holder, "replica_of": SITE if holder == REPLICA else None, "config_path": cluster.config_path}
-    return coreset.ingest_rows(make_table(row_count), dataset=dataset, **options)
-
-
-def list_row_counts(client, dataset):
-    site = next(site for site in client.list_partitions(dataset) if site["site"] == SITE)
-    return {partition["name"]: partition["row_count"] for partition in site["partitions"]}
-
-
 def find_job(client, key):
     return next(job["job_id"] for job in client.list_jobs() if job["idempotency_key"] == key)
-
-
-def count_job_rows(client, job):
-    return client.fetch_report(client.wait_for_job(job["job_id"])["job_id"])["point_count"]
-
-
-def submit_job(client, dataset, site_timeout_seconds=60):
-    return client.submit_job(2, dataset=dataset, allow_empty_sites=True, site_timeout_seconds=site_timeout_seconds)
-
-
-def list_files_with_rows(directory, row_count):
-    first_row = np.float32(list(make_table(row_count).to_pylist()[0].values())).tobytes()
-    paths = []
-    for path in directory.rglob("*.rows"):
-        with suppress(FileNotFoundError):
-            if first_row in path.read_bytes():
-                paths.append(path)
-    return paths
 
 
 def check_upgraded_cluster(client, directory):
@@ -90,6 +62,8 @@ def check_upgraded_cluster(client, directory):
         sites = client.list_partitions(dataset)
         for site in sites:
             site["partitions"].sort(key=lambda partition: partition["name"])
+            for partition in site["partitions"]:
+                assert partition.pop("missing_copy_count") == 0
         assert sites == listing["datasets"][0]["sites"]
     for key, row_count in {"range": 40, "replicas": 62, "returned": 10}.items():
         assert count_job_rows(client, client.assign_labels(find_job(client, key))) == row_count

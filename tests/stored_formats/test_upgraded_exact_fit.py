@@ -8,13 +8,11 @@ import pytest
 from fixture_values import CLUSTER_OPTIONS
 
 import coreset
-from harness.product import BINARY_DIRECTORY
 
 ROWS = np.tile([1000000.01, 1000000.1, 0], 100)
 
 
-def test_recluster_of_an_earlier_exact_fit_is_accurate_or_refused(tmp_path, monkeypatch):
-    monkeypatch.setenv("CORESET_PROGRAM", str(BINARY_DIRECTORY / "coreset"))
+def test_recluster_of_an_earlier_exact_fit_is_accurate_or_refused(tmp_path):
     directory = tmp_path / "cluster"
     directory.mkdir()
     compressed_store = Path(__file__).with_name("exact-fit-jobs.sqlite.gz").read_bytes()

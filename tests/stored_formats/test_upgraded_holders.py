@@ -15,7 +15,7 @@ from pathlib import Path
 import pyarrow.parquet as pq
 import pytest
 from fixture_values import CLUSTER_OPTIONS
-from test_upgraded_commands import (
+from upgrade_commands import (
     REPLICA,
     SITE,
     count_job_rows,
@@ -27,15 +27,13 @@ from test_upgraded_commands import (
 )
 
 import coreset
-from harness.product import BINARY_DIRECTORY
 from polling import wait_until
 
 FIXTURE_DIRECTORY = Path(__file__).parent / "upgrade-4"
 
 
 @pytest.fixture
-def directory(tmp_path, monkeypatch):
-    monkeypatch.setenv("CORESET_PROGRAM", str(BINARY_DIRECTORY / "coreset"))
+def directory(tmp_path):
     return shutil.copytree(FIXTURE_DIRECTORY / "cluster", tmp_path / "cluster")
 
 

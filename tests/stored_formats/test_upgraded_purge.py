@@ -8,11 +8,9 @@ import pytest
 from fixture_values import CLUSTER_OPTIONS
 
 import coreset
-from harness.product import BINARY_DIRECTORY
 
 
-def test_stored_purge_guards_its_name_and_covers_no_later_rows(tmp_path, monkeypatch):
-    monkeypatch.setenv("CORESET_PROGRAM", str(BINARY_DIRECTORY / "coreset"))
+def test_stored_purge_guards_its_name_and_covers_no_later_rows(tmp_path):
     directory = shutil.copytree(Path(__file__).parent / "upgrade-2/cluster", tmp_path / "cluster")
     with coreset.LocalCluster(directory, **CLUSTER_OPTIONS) as cluster:
         options = {"site": cluster.site_names[0], "partition": "day", "config_path": cluster.config_path}

@@ -16,7 +16,7 @@ import pytest
 from fixture_values import CLUSTER_OPTIONS, read_labels
 
 import coreset
-from harness.product import BINARY_DIRECTORY, run_command
+from harness.product import run_command
 
 SITE = "region-0/site-0"
 
@@ -40,8 +40,7 @@ def make_fill_value_rows():
 
 
 @pytest.fixture
-def cluster(tmp_path, monkeypatch):
-    monkeypatch.setenv("CORESET_PROGRAM", str(BINARY_DIRECTORY / "coreset"))
+def cluster(tmp_path):
     directory = shutil.copytree(Path(__file__).parent / "upgrade-1/cluster", tmp_path / "cluster")
     with coreset.LocalCluster(directory, **CLUSTER_OPTIONS) as cluster:
         run_command("site-collect", config=cluster.config_path, site=SITE)

@@ -29,6 +29,7 @@ class Fleet(ExitStack):
     """Sites A and B share a region, and C is in another."""
 
     A, B, C = SITES = ("east/a", "east/b", "west/c")
+    FAILURE_DOMAIN_COUNT = None
 
     def __init__(self, directory):
         super().__init__()
@@ -47,7 +48,8 @@ class Fleet(ExitStack):
         if sites != self.SITES:
             self.config_path.unlink()
         roots = {"input_roots": [self.input_root], "output_roots": [self.output_root]}
-        cluster = coreset.LocalCluster(self.directory, layout_directory=layout, thread_count=2, **roots)
+        options = {"thread_count": 2, "failure_domain_count": self.FAILURE_DOMAIN_COUNT}
+        cluster = coreset.LocalCluster(self.directory, layout_directory=layout, **options, **roots)
         self.client = self.enter_context(cluster).client
 
     @contextmanager

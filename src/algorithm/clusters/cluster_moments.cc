@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <numeric>
+#include <utility>
 
 #include "algorithm/clusters/cluster_groups.h"
 #include "base/error.h"
@@ -15,6 +16,8 @@ namespace {
 // Larger clusters are summed in parallel blocks of this many rows.
 constexpr std::size_t kBlockRowCount = 2048;
 constexpr std::size_t kPrefetchRowCount = 4;
+// Each group of clusters takes a pass over the windows, and 16 bytes per value between them.
+constexpr std::size_t kMaxGroupValueCount = std::size_t{1} << 24;
 
 struct PartialSums {
   double weight = 0;
@@ -22,9 +25,11 @@ struct PartialSums {
   std::vector<double> differences;
 };
 
-PartialSums sum_rows(RowView points, std::span<const double> weights, std::span<const float> costs,
-                     std::span<const std::size_t> rows, std::span<const double> origin) {
-  PartialSums sums{.differences = std::vector<double>(points.dimension)};
+void add_rows(RowView points, std::span<const double> weights, std::span<const float> costs,
+              std::span<const std::size_t> rows, std::span<const double> origin, PartialSums& output) {
+  // A local copy shares no cache line with the other blocks' sums.
+  PartialSums sums = std::move(output);
+  sums.differences.resize(points.dimension);
   Matrix buffer = points.make_buffer();
   for (std::size_t index = 0; index < rows.size(); ++index) {
     if (index + kPrefetchRowCount < rows.size()) {
@@ -41,8 +46,49 @@ PartialSums sum_rows(RowView points, std::span<const double> weights, std::span<
       sums.differences[column] = std::fma(weight, row[column] - origin[column], sums.differences[column]);
     }
   }
-  return sums;
+  output = std::move(sums);
 }
+
+// Sums one cluster's ascending rows in installments, which do not affect the result.
+class ClusterSums {
+ public:
+  // Adds those of `rows` below `end_row` that no earlier call has added.
+  void add_rows_below(RowView points, std::span<const double> weights, std::span<const float> costs,
+                      std::span<const std::size_t> rows, std::size_t end_row) {
+    const std::size_t end = std::ranges::lower_bound(rows, end_row) - rows.begin();
+    const std::size_t begin = std::exchange(row_count_, end);
+    if (begin == end) return;
+    // Differences from the first row are zero in a cluster of identical rows, so that its mean is exact.
+    if (begin == 0) origin_.assign_range(points.read_row(rows.front()));
+    blocks_.resize((end + kBlockRowCount - 1) / kBlockRowCount);
+    const std::size_t first_block = begin / kBlockRowCount;
+    run_parallel(blocks_.size() - first_block, [&](std::size_t index) {
+      const std::size_t block = first_block + index;
+      const std::size_t first = std::max(begin, block * kBlockRowCount);
+      add_rows(points, weights, costs, rows.first(std::min(end, (block + 1) * kBlockRowCount)).subspan(first), origin_,
+               blocks_[block]);
+    });
+  }
+
+  RowMoments compute_moments() && {
+    if (blocks_.empty()) return {};
+    PartialSums& total = blocks_.front();
+    for (const PartialSums& block : std::span(blocks_).subspan(1)) {
+      total.weight += block.weight;
+      total.cost += block.cost;
+      std::ranges::transform(total.differences, block.differences, total.differences.begin(), std::plus{});
+    }
+    if (total.weight == 0) return {};
+    for (std::size_t column = 0; column < origin_.size(); ++column)
+      origin_[column] += total.differences[column] / total.weight;
+    return {total.weight, std::move(origin_), total.cost};
+  }
+
+ private:
+  std::size_t row_count_ = 0;
+  std::vector<double> origin_;
+  std::vector<PartialSums> blocks_;
+};
 
 template <typename T>
 BasicClusterMoments<T> compute_moments(RowView points, std::span<const double> weights, const Assignment& assignment,
@@ -54,38 +100,37 @@ BasicClusterMoments<T> compute_moments(RowView points, std::span<const double> w
                                  .means = BasicMatrix<T>(centers.row_count, centers.dimension),
                                  .costs = std::vector<double>(centers.row_count)};
   const ClusterRows clusters = group_rows_by_label(assignment.labels, centers.row_count);
-  run_parallel(centers.row_count, [&](std::size_t cluster) {
-    const RowMoments rows = compute_row_moments(points, weights, assignment.costs, clusters.get_items(cluster));
-    moments.weights[cluster] = rows.weight;
-    moments.costs[cluster] = rows.cost;
-    if (rows.mean.empty()) std::ranges::copy(centers.get_row(cluster), moments.means.get_row(cluster).begin());
-    std::ranges::copy(rows.mean, moments.means.get_row(cluster).begin());
-  });
+  const auto get_rows = [&](std::size_t cluster) { return WeightedIndexes{clusters.get_items(cluster), weights}; };
+  visit_moments(points, assignment.costs, centers.row_count, get_rows,
+                [&](std::size_t cluster, const RowMoments& rows) {
+                  moments.weights[cluster] = rows.weight;
+                  moments.costs[cluster] = rows.cost;
+                  if (rows.mean.empty())
+                    std::ranges::copy(centers.get_row(cluster), moments.means.get_row(cluster).begin());
+                  std::ranges::copy(rows.mean, moments.means.get_row(cluster).begin());
+                });
   return moments;
 }
 
 }  // namespace
 
-RowMoments compute_row_moments(RowView points, std::span<const double> weights, std::span<const float> costs,
-                               std::span<const std::size_t> rows) {
-  if (rows.empty()) return {};
-  // Differences from the first row are zero in a cluster of identical rows, so that its mean is exact.
-  Matrix buffer = points.make_buffer();
-  const std::span<const float> first_row = points.read_row(rows.front(), buffer);
-  std::vector<double> mean(first_row.begin(), first_row.end());
-  std::vector<PartialSums> blocks((rows.size() + kBlockRowCount - 1) / kBlockRowCount);
-  run_parallel_blocks(rows.size(), kBlockRowCount, [&](std::size_t begin, std::size_t end) {
-    blocks[begin / kBlockRowCount] = sum_rows(points, weights, costs, rows.subspan(begin, end - begin), mean);
-  });
-  PartialSums& total = blocks.front();
-  for (const PartialSums& block : std::span(blocks).subspan(1)) {
-    total.weight += block.weight;
-    total.cost += block.cost;
-    std::ranges::transform(total.differences, block.differences, total.differences.begin(), std::plus{});
+void visit_moments(RowView points, std::span<const float> costs, std::size_t cluster_count,
+                   const std::function<WeightedIndexes(std::size_t)>& get_rows,
+                   const std::function<void(std::size_t, const RowMoments&)>& visit) {
+  const std::size_t window_row_count = points.get_window_row_count();
+  const std::size_t max_group_size = kMaxGroupValueCount / std::max(1UZ, points.dimension) + 1;
+  for (std::size_t first = 0; first < cluster_count; first += max_group_size) {
+    std::vector<ClusterSums> group(std::min(max_group_size, cluster_count - first));
+    std::size_t end_row = 0;
+    do {
+      end_row += window_row_count;
+      run_parallel(group.size(), [&](std::size_t index) {
+        const WeightedIndexes rows = get_rows(first + index);
+        group[index].add_rows_below(points, rows.weights, costs, rows.indexes, end_row);
+        if (end_row >= points.row_count) visit(first + index, std::exchange(group[index], {}).compute_moments());
+      });
+    } while (end_row < points.row_count);
   }
-  if (total.weight == 0) return {};
-  for (std::size_t column = 0; column < mean.size(); ++column) mean[column] += total.differences[column] / total.weight;
-  return {total.weight, std::move(mean), total.cost};
 }
 
 ClusterMoments compute_cluster_moments(RowView points, std::span<const double> weights, const Assignment& assignment,

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <span>
 #include <vector>
 
@@ -33,9 +34,16 @@ struct RowMoments {
   double cost = 0;
 };
 
-// Empty `costs` are all 0.
-RowMoments compute_row_moments(RowView points, std::span<const double> weights, std::span<const float> costs,
-                               std::span<const std::size_t> rows);
+struct WeightedIndexes {
+  std::span<const std::size_t> indexes;  // Ascending.
+  std::span<const double> weights;       // Of all rows.
+};
+
+// Calls visit(cluster, moments) concurrently for each cluster, whose rows are get_rows(cluster). Reads `points` window
+// by window. Empty `costs` are all 0.
+void visit_moments(RowView points, std::span<const float> costs, std::size_t cluster_count,
+                   const std::function<WeightedIndexes(std::size_t cluster)>& get_rows,
+                   const std::function<void(std::size_t cluster, const RowMoments& moments)>& visit);
 
 // Returns each cluster's sum of weight^2 * cost. Over the cluster's weight, that is its sampling noise: the expected
 // gain on the sample of moving its center from the true mean to the sample's.

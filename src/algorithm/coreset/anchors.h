@@ -6,18 +6,12 @@
 #include <vector>
 
 #include "algorithm/plan/error_budget.h"
-#include "algorithm/sampling/reservoir.h"
-#include "kernels/nearest/nearest_center.h"
+#include "algorithm/reservoir/reservoir.h"
 #include "proto/result.pb.h"
 
 // A region's anchors are a rough clustering of its reservoir. They set the coreset's probabilities, and predict its
 // rows for the codecs.
 namespace coreset {
-
-struct Anchors {
-  Matrix points;
-  Assignment assignment;  // Of the reservoir's rows. The costs exclude quantization noise.
-};
 
 struct PilotRow {
   std::uint32_t slice;
@@ -31,23 +25,19 @@ struct Pilot {
   std::vector<PilotRow> rows;
   std::vector<double> weights;  // That the rows stand for.
   double sample_count = 0;      // The sum of the whole reservoir's sample_counts.
-  Matrix points;
+  double reservoir_row_count = 0;
+  ReservoirRows points;
 };
 
 // Leaves the points empty, and reads none. Selects by dither seed: a selection by key would make a row's coreset
 // probability depend on its own key.
 [[nodiscard]] Pilot select_pilot(std::span<const Reservoir* const> slices);
 
-// Starts from the mean of each sketch cell, so that every outlier or cluster that has a cell has an anchor. If there
-// are `initial_centers`, the anchors are those, followed by the others whose rows they fit badly, and are encoded as
-// differences from them. An empty pilot has no anchors.
+// Starts from the mean of each sketch cell, so that every outlier or cluster that has a cell has an anchor. A small
+// region drops the anchors that its others fit about as well. If there are `initial_centers`, the anchors are those,
+// followed by the others whose rows they fit badly, and are encoded as differences from them. An empty pilot has no
+// anchors.
 [[nodiscard]] proto::EncodedAnchors compute_anchors(const Pilot& pilot, MatrixView initial_centers,
                                                     const ErrorBudget& budget);
-
-// Returns η: the mean, by cost, of a residual's largest cosine with 4k others. Two rows of one cluster of another
-// partition have a mean cosine of the share that it explains. Chance similarity counts, and so covers structure that is
-// too weak to detect.
-double estimate_explained_share(const Reservoir& reservoir, const Anchors& anchors, const ErrorBudget& budget,
-                                std::uint64_t seed);
 
 }  // namespace coreset

@@ -2,12 +2,14 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <memory>
 #include <span>
 #include <vector>
 
 #include "algorithm/solver/refined_centers.h"
 #include "base/matrix.h"
 #include "kernels/nearest/nearest_center.h"
+#include "proto/result.pb.h"
 
 namespace coreset {
 
@@ -39,10 +41,28 @@ struct LabeledRows {
 // Sums the moments of a coreset's clusters, one batch of rows at a time. Performs no I/O. Not thread-safe.
 class SampleMoments {
  public:
-  explicit SampleMoments(Float64MatrixView partition_centers);
+  // The clusters are those of `centers`.
+  explicit SampleMoments(std::shared_ptr<const Float64Matrix> centers);
+  // Throws kInvalidArgument unless `stored` has the shape of `centers`.
+  SampleMoments(std::shared_ptr<const Float64Matrix> centers, const proto::StoredMoments& stored);
 
-  // The result depends on the order of all rows, but not on their division into calls. Parallel.
+  [[nodiscard]] const Float64Matrix& get_centers() const { return *centers_; }
+  [[nodiscard]] std::span<const double> get_weights() const { return weights_; }
+  [[nodiscard]] std::span<const double> get_costs() const { return costs_; }
+  // Returns the squared distance from the cluster's mean to `point`. Requires a positive weight.
+  [[nodiscard]] double compute_mean_distance(std::size_t cluster, std::span<const double> point) const;
+  // Leaves anchor_weights empty.
+  [[nodiscard]] proto::StoredMoments encode_moments() const;
+
+  // A negative weight removes a row. The result depends on the order of all rows, but not on their division into
+  // calls. Parallel.
   void add_rows(std::span<const LabeledRows> parts);
+  // `other` has the same centers.
+  void add_moments(const SampleMoments& other);
+  // Gives each cluster without rows its entry of `centers`, which has the same shape.
+  void replace_unused_centers(Float64MatrixView centers);
+  // Replaces a weight that removals have left inexact. With 0, the other sums become 0 too.
+  void reset_weight(std::size_t cluster, double weight);
 
   // Both make the weights sum to `total_weight`. The second changes nothing else.
   [[nodiscard]] Calibration calibrate_clusters(const RefinedCenters& target, double total_weight) const;
@@ -51,7 +71,7 @@ class SampleMoments {
  private:
   [[nodiscard]] double compute_scale(const RefinedCenters& target) const;
 
-  Float64Matrix centers_;
+  std::shared_ptr<const Float64Matrix> centers_;
   std::vector<double> weights_;
   Float64Matrix sums_;  // Of the weighted differences from the centers.
   std::vector<double> costs_;

@@ -23,7 +23,7 @@ TEST(CalibrationTest, ClustersGetTheTargetWeightMeanAndCost) {
                               .costs = {8 * (1 + 9), 2}};
   const WeightedPoints rows{make_column<float>({0, 4}), {1, 1}};
   const Assignment assignment{{0, 0}, {0, 16}};
-  SampleMoments moments(target.partition_centers);
+  SampleMoments moments(std::make_shared<Float64Matrix>(target.partition_centers));
   moments.add_rows(std::array{LabeledRows{rows, assignment}});
 
   const Calibration calibration = moments.calibrate_clusters(target, 10);
@@ -41,7 +41,7 @@ TEST(CalibrationTest, CostlyRowWithAnotherLabelInTheReservoirDoesNotChangeTheSca
                               .weights = {1001, 1000},
                               .means = make_column<double>({500.0 / 1001, 1000}),
                               .costs = {1000 + 500 * 500, 1000}};
-  SampleMoments moments(target.partition_centers);
+  SampleMoments moments(std::make_shared<Float64Matrix>(target.partition_centers));
   moments.add_rows(std::array{LabeledRows{{make_column<float>({-1, 1, 500, 999, 1001}), {500, 500, 1, 500, 500}},
                                           {{0, 0, 1, 1, 1}, {1, 1, 500 * 500, 1, 1}}}});
 
@@ -72,7 +72,7 @@ TEST(CalibrationTest, RoundedRowsKeepUnderAFifthOfTheNoiseCostAtAnyClusterWidth)
                                 .weights = {kRowCount},
                                 .means = make_column<double>({kCenter}),
                                 .costs = {expected_cost}};
-    SampleMoments moments(target.partition_centers);
+    SampleMoments moments(std::make_shared<Float64Matrix>(target.partition_centers));
     moments.add_rows(std::array{LabeledRows{rows, assignment, rounding_cost}});
 
     const Calibration calibration = moments.calibrate_clusters(target, kRowCount);

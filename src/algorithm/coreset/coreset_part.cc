@@ -9,7 +9,7 @@
 #include "base/error.h"
 #include "base/hash.h"
 #include "base/parallel.h"
-#include "codec/difference_codec.h"
+#include "base/weak_cache.h"
 
 namespace coreset {
 namespace {
@@ -18,11 +18,15 @@ namespace {
 constexpr std::size_t kMaxAnchorCount = 4 * kMaxCenterCount;
 constexpr std::size_t kMaxAnchorValueCount = std::size_t{1} << 31;
 
-Matrix pad_predictions(MatrixView predictions, std::size_t anchor_count, std::size_t dimension) {
+void check_anchor_count(MatrixView predictions, std::size_t anchor_count, std::size_t dimension) {
   check_argument(anchor_count >= predictions.row_count && anchor_count <= kMaxAnchorCount && dimension > 0 &&
                      anchor_count * dimension <= kMaxAnchorValueCount,
                  "cannot use anchor_count={} of dimension={}: expected {} to {} anchors", anchor_count, dimension,
                  predictions.row_count, kMaxAnchorCount);
+}
+
+Matrix pad_predictions(MatrixView predictions, std::size_t anchor_count, std::size_t dimension) {
+  check_anchor_count(predictions, anchor_count, dimension);
   Matrix padded(anchor_count, dimension, 0);
   std::ranges::copy(predictions.get_values(), padded.get_mutable_view().data);
   return padded;
@@ -33,6 +37,21 @@ proto::RegionHeader check_header(proto::RegionHeader header) {
                  "cannot read a region's rows: format_version={}, expected 1 to {}; upgrade this program",
                  header.format_version(), kRegionFormatVersion);
   return header;
+}
+
+// The headers of a job's regions have the same initial centers.
+std::shared_ptr<const Matrix> share_initial_centers(const proto::RegionHeader& header) {
+  static WeakCache<std::pair<std::uint64_t, std::size_t>, Matrix> shared_centers;
+  const proto::EncodedAnchors& encoded = header.initial_centers();
+  return shared_centers.share_value(
+      {compute_checksum(encoded.differences(), encoded.anchor_count()), header.dimension()},
+      [&] { return std::make_shared<Matrix>(decode_anchors(encoded, header.dimension())); });
+}
+
+PackedDifferences pack_anchors(const proto::EncodedAnchors& encoded, MatrixView predictions) {
+  check_anchor_count(predictions, encoded.anchor_count(), predictions.dimension);
+  if (encoded.anchor_count() > 0) return {encoded.differences(), encoded.anchor_count(), predictions};
+  return {encode_anchors(predictions, {}).differences(), 0, predictions};
 }
 
 struct RowLocation {
@@ -109,11 +128,17 @@ const proto::PartLayout& get_layout(const proto::RegionHeader& header) {
 
 PartCodec::PartCodec(proto::RegionHeader header)
     : header_(check_header(std::move(header))),
-      anchors_(decode_anchors(header_.anchors(), header_.dimension(),
-                              decode_anchors(header_.initial_centers(), header_.dimension()))),
+      initial_centers_(share_initial_centers(header_)),
+      anchors_(pack_anchors(header_.anchors(), *initial_centers_)),
       quantizer_(header_.dimension(), header_.quantizer_seed()),
-      new_row_coder_(quantizer_, anchors_, header_.row_model()),
-      reused_row_coder_(quantizer_, anchors_, "") {}
+      new_row_coder_(quantizer_, get_anchors(), header_.row_model()),
+      reused_row_coder_(quantizer_, get_anchors(), "") {}
+
+void PartCodec::release_encoded_anchors() {
+  // Clearing would keep their memory.
+  delete header_.release_anchors();
+  delete header_.release_initial_centers();
+}
 
 proto::EncodedPart PartCodec::encode_part(const PartRows& part, std::span<const std::uint32_t> reused_rows) const {
   RowAttributes attributes;
@@ -171,7 +196,7 @@ std::vector<proto::EncodedPart> PartCodec::complete_parts(proto::PartsReply repl
                    part.reused_row_count(), row_count, part.attributes().row_count());
     if (row_count == 0) return;
     const std::vector<std::uint32_t> labels =
-        decompress_sequence(part.attributes().labels(), part.attributes().row_count(), anchors_.get_row_count());
+        decompress_sequence(part.attributes().labels(), part.attributes().row_count(), get_anchors().row_count);
     QuantizedRows reused_rows;
     reused_rows.append_scattered_rows(references[index + 1]);
     part.set_reused_rows(reused_row_coder_.encode_rows(reused_rows, std::span(labels).first(row_count)));
@@ -181,7 +206,7 @@ std::vector<proto::EncodedPart> PartCodec::complete_parts(proto::PartsReply repl
 
 PartRows PartCodec::decode_part(const proto::EncodedPart& part) const {
   PartRows decoded{QuantizedRows(header_.dimension(), header_.quantizer_seed()),
-                   decode_attributes(part.attributes(), anchors_.get_row_count())};
+                   decode_attributes(part.attributes(), get_anchors().row_count)};
   const std::span<const std::uint32_t> labels = decoded.attributes.labels;
   const std::size_t reused_row_count = part.reused_row_count();
   check_argument(reused_row_count <= labels.size(), "cannot decode a part: reused_row_count={}, expected at most {}",

@@ -2,10 +2,12 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <memory>
 #include <span>
 #include <vector>
 
 #include "algorithm/coreset/row_attributes.h"
+#include "codec/difference_codec.h"
 #include "codec/row_coder.h"
 #include "proto/coreset.pb.h"
 
@@ -39,8 +41,12 @@ class PartCodec {
   explicit PartCodec(proto::RegionHeader header);
   PartCodec(const PartCodec&) = delete;
 
+  // Removes the anchors and the initial centers from get_header(). Not thread-safe.
+  void release_encoded_anchors();
+
   [[nodiscard]] const proto::RegionHeader& get_header() const { return header_; }
-  [[nodiscard]] MatrixView get_anchors() const { return anchors_; }
+  [[nodiscard]] const RowQuantizer& get_quantizer() const { return quantizer_; }
+  [[nodiscard]] RowView get_anchors() const { return anchors_.get_view(); }
 
   // Omits the values of the rows of the sorted `parts` that have one of `cached_hashes`. Parallel.
   [[nodiscard]] proto::PartsReply encode_parts(std::span<const PartRows> parts,
@@ -64,7 +70,8 @@ class PartCodec {
   [[nodiscard]] proto::EncodedPart encode_part(const PartRows& part, std::span<const std::uint32_t> reused_rows) const;
 
   proto::RegionHeader header_;
-  Matrix anchors_;
+  std::shared_ptr<const Matrix> initial_centers_;  // Shared with the other regions.
+  PackedDifferences anchors_;
   RowQuantizer quantizer_;
   RowCoder new_row_coder_;
   // Needs no model, which makes it several times faster. Reused rows do not cross a link.

@@ -81,11 +81,11 @@ struct CoresetSelector::SampleCount {
   double minimum;
 };
 
-CoresetSelector::CoresetSelector(const Reservoir& reservoir, std::vector<double> base_weights, const Anchors& anchors)
+CoresetSelector::CoresetSelector(const Reservoir& reservoir, std::span<const double> base_weights,
+                                 std::size_t anchor_count)
     : reservoir_(reservoir),
-      base_weights_(std::move(base_weights)),
-      assignment_(anchors.assignment),
-      anchor_weights_(anchors.points.get_row_count()),
+      base_weights_(base_weights),
+      anchor_weights_(anchor_count),
       mean_costs_(anchor_weights_.size()) {
   struct AnchorSums {
     double base_weight = 0;
@@ -96,12 +96,12 @@ CoresetSelector::CoresetSelector(const Reservoir& reservoir, std::vector<double>
   const auto chunks = map_chunks(base_weights_.size(), [&](std::size_t begin, std::size_t end) {
     std::vector<AnchorSums> anchor_sums(mean_costs_.size());
     for (std::size_t row = begin; row < end; ++row) {
-      AnchorSums& sums = anchor_sums[assignment_.labels[row]];
+      AnchorSums& sums = anchor_sums[reservoir_.anchor_labels[row]];
       const double weight = reservoir.get_sampled_weight(row);
       sums.base_weight += base_weights_[row];
-      sums.cost += reservoir.weights[row] * assignment_.costs[row];
+      sums.cost += reservoir.weights[row] * reservoir_.anchor_costs[row];
       sums.counted_weight += weight;
-      sums.counted_cost += weight * assignment_.costs[row];
+      sums.counted_cost += weight * reservoir_.anchor_costs[row];
     }
     return anchor_sums;
   });
@@ -124,15 +124,15 @@ proto::CoresetPlan CoresetSelector::freeze_plan(proto::CoresetPlan plan) const {
 }
 
 double CoresetSelector::get_sensitivity(std::size_t row) const {
-  return (assignment_.costs[row] + mean_costs_[assignment_.labels[row]]) / 2;
+  return (reservoir_.anchor_costs[row] + mean_costs_[reservoir_.anchor_labels[row]]) / 2;
 }
 
 // Uses the weight before rescaling, which is the same in every job with this plan.
 CoresetSelector::SampleCount CoresetSelector::get_sample_count(std::size_t row,
                                                                const FrozenStatistics& statistics) const {
-  const std::uint32_t anchor = assignment_.labels[row];
+  const std::uint32_t anchor = reservoir_.anchor_labels[row];
   const double weight = base_weights_[row];
-  return {weight * (assignment_.costs[row] + statistics.mean_costs[anchor]) / 2,
+  return {weight * (reservoir_.anchor_costs[row] + statistics.mean_costs[anchor]) / 2,
           std::max(kMinReservoirFraction * reservoir_.sample_counts[row],
                    kMinAnchorSampleCount * weight / std::max(weight, statistics.base_weights[anchor]))};
 }
@@ -196,7 +196,7 @@ CoresetSelection CoresetSelector::select_rows(const proto::CoresetPlan& plan, co
     double noise_cost = 0;
   };
   struct Chunk {
-    std::vector<SelectedRow> rows;
+    Buffer<SelectedRow> rows;
     std::vector<RowSums> sums;  // The last is that of the priority rows.
     double expected_variance = 0;
     double weighted_sample_cost = 0;
@@ -215,7 +215,7 @@ CoresetSelection CoresetSelector::select_rows(const proto::CoresetPlan& plan, co
                                  inverse_rate);
       chunk.expected_variance += expected.variance;
       chunk.weighted_sample_cost += expected.weighted_sample_cost;
-      RowSums& sums = chunk.sums[is_priority ? anchor_count : assignment_.labels[row]];
+      RowSums& sums = chunk.sums[is_priority ? anchor_count : reservoir_.anchor_labels[row]];
       sums.reservoir_weight += reservoir_.weights[row];
       // Rounding raises a probability by less than two steps.
       if (reservoir_.relative_keys[row] > kSteps[2] * probability) continue;
@@ -230,7 +230,7 @@ CoresetSelection CoresetSelector::select_rows(const proto::CoresetPlan& plan, co
       if (reservoir_.relative_keys[row] > rounded_probability) continue;
       const RowPrecision precision =
           quantizer.choose_precision(dither_seed, plan.row_noise_cost() / (base_weight / probability));
-      chunk.rows.push_back({static_cast<std::uint32_t>(row), precision, is_priority, weight, probability < 1});
+      chunk.rows.push_back({static_cast<std::uint32_t>(row), precision, weight, is_priority, probability < 1});
 
       const double counted_weight = is_priority ? reservoir_.weights[row] : weight;
       const double term = counted_weight * get_sensitivity(row);
@@ -244,7 +244,7 @@ CoresetSelection CoresetSelector::select_rows(const proto::CoresetPlan& plan, co
   });
 
   CoresetSelection selection;
-  proto::CoresetOutcome& outcome = *selection.totals.mutable_outcome();
+  proto::CoresetOutcome& outcome = selection.outcome;
   selection.rows.reserve(std::ranges::fold_left(
       chunks, 0UZ, [](std::size_t row_count, const Chunk& chunk) { return row_count + chunk.rows.size(); }));
   for (const Chunk& chunk : chunks) {
@@ -266,14 +266,14 @@ CoresetSelection CoresetSelector::select_rows(const proto::CoresetPlan& plan, co
     outcome.set_variance(outcome.variance() + factor * factor * sum_chunks(&RowSums::variance));
     outcome.set_noise_cost(outcome.noise_cost() + factor * sum_chunks(&RowSums::noise_cost));
     if (anchor == anchor_count) break;
-    selection.totals.mutable_anchor_weights()->add_factors(static_cast<float>(factor));
-    selection.totals.mutable_anchor_weights()->add_totals(static_cast<float>(factor * weight));
+    selection.anchor_weights.add_factors(static_cast<float>(factor));
+    selection.anchor_weights.add_totals(static_cast<float>(factor * weight));
   }
   return selection;
 }
 
 proto::CoresetOutcome CoresetSelector::forecast_outcome(const proto::RegionHeader& header) const {
-  return select_rows(header.plan(), RowQuantizer(header.dimension(), header.quantizer_seed())).totals.outcome();
+  return select_rows(header.plan(), RowQuantizer(header.dimension(), header.quantizer_seed())).outcome;
 }
 
 }  // namespace coreset

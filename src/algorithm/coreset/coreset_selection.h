@@ -2,11 +2,13 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <span>
 #include <vector>
 
-#include "algorithm/coreset/anchors.h"
+#include "algorithm/reservoir/reservoir.h"
 #include "codec/row_quantizer.h"
 #include "proto/coreset.pb.h"
+#include "proto/result.pb.h"
 
 namespace coreset {
 
@@ -17,17 +19,18 @@ inline constexpr double kMaxAnchorFactor = 4;
 struct SelectedRow {
   std::uint32_t reservoir_index = 0;
   RowPrecision precision;
-  // A priority row stands for several samples, so that every subsample of the coreset must have it.
-  bool is_priority = false;
   // Excludes the factors of its cell and its anchor.
   double weight = 0;
+  // A priority row stands for several samples, so that every subsample of the coreset must have it.
+  bool is_priority = false;
   // Whether it was selected with a probability below 1.
   bool is_subsampled = false;
 };
 
 struct CoresetSelection {
-  std::vector<SelectedRow> rows;  // In the reservoir's order.
-  proto::CoresetTotals totals;
+  Buffer<SelectedRow> rows;  // In the reservoir's order.
+  proto::CoresetOutcome outcome;
+  proto::AnchorWeights anchor_weights;
 };
 
 // Samples a region's coreset from its reservoir, by sensitivity to the anchors. A row is selected while its key is
@@ -35,8 +38,8 @@ struct CoresetSelection {
 // Performs no I/O. Thread-safe.
 class CoresetSelector {
  public:
-  // `reservoir` has rescaled weights, and `base_weights` are those before. The references must outlive the selector.
-  CoresetSelector(const Reservoir& reservoir, std::vector<double> base_weights, const Anchors& anchors);
+  // `reservoir` has rescaled weights, and `base_weights` are those before. Both must outlive the selector.
+  CoresetSelector(const Reservoir& reservoir, std::span<const double> base_weights, std::size_t anchor_count);
 
   [[nodiscard]] double get_mean_cost(std::size_t anchor) const { return mean_costs_[anchor]; }
 
@@ -63,8 +66,7 @@ class CoresetSelector {
   [[nodiscard]] SampleCount get_sample_count(std::size_t row, const FrozenStatistics& statistics) const;
 
   const Reservoir& reservoir_;
-  std::vector<double> base_weights_;
-  const Assignment& assignment_;
+  std::span<const double> base_weights_;
   std::vector<double> anchor_weights_;
   std::vector<double> mean_costs_;
   double cost_ = 0;

@@ -7,9 +7,12 @@
 #include <optional>
 #include <ranges>
 
+#include "algorithm/coreset/anchors.h"
 #include "algorithm/coreset/coreset_part.h"
 #include "algorithm/coreset/coreset_plan.h"
+#include "algorithm/coreset/explained_share.h"
 #include "base/random.h"
+#include "kernels/nearest/nearest_center.h"
 
 namespace coreset {
 namespace {
@@ -44,10 +47,12 @@ class CoresetSelectionTest : public testing::Test {
     reservoir.points = points;
     Pilot pilot = select_pilot(std::array<const Reservoir*, 1>{&reservoir});
     pilot.points = reservoir.points.gather_rows(pilot.rows | std::views::transform(&PilotRow::row));
-    anchors.points = decode_anchors(coreset::compute_anchors(pilot, initial_centers, plan.error_budget), kDimension,
-                                    initial_centers);
-    anchors.assignment = find_nearest_centers(points, anchors.points);
-    summary = selector.emplace(reservoir, std::vector(std::from_range, reservoir.weights), anchors).summarize_rates();
+    anchors = decode_anchors(coreset::compute_anchors(pilot, initial_centers, plan.error_budget), kDimension,
+                             initial_centers);
+    Assignment assignment = find_nearest_centers(points, anchors);
+    reservoir.anchor_labels = std::move(assignment.labels);
+    reservoir.anchor_costs = std::move(assignment.costs);
+    summary = selector.emplace(reservoir, reservoir.weights, anchors.get_row_count()).summarize_rates();
     summary.set_explained_share(estimate_explained_share(reservoir, anchors, plan.error_budget, 0));
   }
 
@@ -58,7 +63,7 @@ class CoresetSelectionTest : public testing::Test {
   }
 
   double estimate_error(const CoresetSelection& selection) {
-    const DeliveredError error = merge_outcomes({&selection.totals.outcome(), 1}, coreset_plan);
+    const DeliveredError error = merge_outcomes({&selection.outcome, 1}, coreset_plan);
     return plan.error_budget.estimate_error(summary.explained_share(), error, summary.cost()).get_total();
   }
 
@@ -67,7 +72,7 @@ class CoresetSelectionTest : public testing::Test {
     std::vector<double> weights(reservoir.weights.size());
     for (const SelectedRow& row : selection.rows) {
       const float factor =
-          selection.totals.anchor_weights().factors(static_cast<int>(anchors.assignment.labels[row.reservoir_index]));
+          selection.anchor_weights.factors(static_cast<int>(reservoir.anchor_labels[row.reservoir_index]));
       weights[row.reservoir_index] += row.weight * (row.is_priority ? 1 : factor);
     }
     return weights;
@@ -77,7 +82,7 @@ class CoresetSelectionTest : public testing::Test {
   RandomStream random{1};
   Matrix points{0, kDimension};
   Reservoir reservoir;
-  Anchors anchors;
+  Matrix anchors;
   std::optional<CoresetSelector> selector;
   proto::AnchorSummary summary;
   proto::CoresetPlan coreset_plan;
@@ -89,8 +94,7 @@ TEST_F(CoresetSelectionTest, SelectionDeliversThePlannedRowsNoiseAndWeight) {
 
   const double share = summary.explained_share();
   EXPECT_NEAR(selection.rows.size() / plan.error_budget.get_effective_row_count(share), 1, 0.04);
-  EXPECT_NEAR(selection.totals.outcome().noise_cost() / summary.cost() / plan.error_budget.get_distortion(share), 1,
-              0.04);
+  EXPECT_NEAR(selection.outcome.noise_cost() / summary.cost() / plan.error_budget.get_distortion(share), 1, 0.04);
   EXPECT_NEAR(estimate_error(selection), plan.error_budget.get_planned_error(), 0.001);
   const std::vector<double> weights = list_weights(selection);
   EXPECT_NEAR(std::reduce(weights.begin(), weights.end()) / weights.size() / kRowWeight, 1, 1e-6);
@@ -102,13 +106,13 @@ TEST_F(CoresetSelectionTest, FrozenPlanSelectsEachRowAloneAndMatchesTheNewWeight
   const std::size_t kept_row_count = reservoir.weights.size() / 2;
   for (std::size_t row = kept_row_count; row < reservoir.weights.size(); ++row) {
     reservoir.weights[row] *= 1.3;
-    anchors.assignment.costs[row] *= 3;
+    reservoir.anchor_costs[row] *= 3;
   }
   const std::vector<double> base_weights(std::from_range, reservoir.weights);
   for (double& weight : reservoir.weights) weight *= 1.1;
 
-  const CoresetSelection selection =
-      selector.emplace(reservoir, base_weights, anchors).select_rows(coreset_plan, RowQuantizer(kDimension, 0));
+  const CoresetSelection selection = selector.emplace(reservoir, base_weights, anchors.get_row_count())
+                                         .select_rows(coreset_plan, RowQuantizer(kDimension, 0));
 
   for (const auto [row, expected_row] : std::views::zip(selection.rows, expected.rows)) {
     if (std::min(row.reservoir_index, expected_row.reservoir_index) >= kept_row_count) break;
@@ -126,12 +130,12 @@ TEST_F(CoresetSelectionTest, PlanIsRenewedIfItsCoresetGrowsOrItsMeanCostsAreTooL
   proto::RegionHeader header;
   header.set_dimension(kDimension);
   *header.mutable_plan() = coreset_plan;
-  const Buffer<float> costs = anchors.assignment.costs;
+  const Buffer<float> costs = reservoir.anchor_costs;
   const auto find_reason = [&](const std::function<float(std::size_t)>& get_cost_factor) {
     for (std::size_t row = 0; row < costs.size(); ++row)
-      anchors.assignment.costs[row] = costs[row] * get_cost_factor(row);
+      reservoir.anchor_costs[row] = costs[row] * get_cost_factor(row);
     const proto::CoresetOutcome outcome =
-        CoresetSelector(reservoir, {std::from_range, reservoir.weights}, anchors).forecast_outcome(header);
+        CoresetSelector(reservoir, reservoir.weights, anchors.get_row_count()).forecast_outcome(header);
     return find_coreset_renewal_reason(plan, {&header, 1}, {&outcome, 1}).value_or("none");
   };
 
@@ -157,7 +161,7 @@ TEST_F(CoresetSelectionTest, OutlierAndDistantDuplicatesWithoutCostKeepTheirWeig
 
   const std::vector<double> weights = list_weights(select_rows());
 
-  EXPECT_EQ(anchors.assignment.costs.back(), 0);
+  EXPECT_EQ(reservoir.anchor_costs.back(), 0);
   EXPECT_EQ(weights[weights.size() - 2], 1);
   EXPECT_EQ(weights.back(), 200);
 }
@@ -166,7 +170,7 @@ TEST_F(CoresetSelectionTest, OutlierWithoutItsOwnCellDoesNotRaiseTheEstimate) {
   std::ranges::fill(append_row(0, 1, 10'000, 0), 4000);
   compute_anchors();
 
-  ASSERT_GT(anchors.assignment.costs.back(), summary.cost() / 5);
+  ASSERT_GT(reservoir.anchor_costs.back(), summary.cost() / 5);
   EXPECT_LE(estimate_error(select_rows()), plan.epsilon);
 }
 
@@ -204,13 +208,41 @@ TEST_F(CoresetSelectionTest, ClustersThatShareACellGetTheirOwnAnchors) {
   EXPECT_LT(summary.cost(), 1.02 * cost);
 }
 
+TEST_F(CoresetSelectionTest, SmallRegionKeepsOnlyTheAnchorsThatLowerItsCost) {
+  constexpr std::uint32_t kCellsPerCluster = 64;
+  compute_anchors();
+  const double cost = summary.cost();
+  for (std::uint32_t& cell : reservoir.cells) cell += kClusterCount * random.draw_index(kCellsPerCluster);
+  for (std::uint32_t cell = 0; cell < 8; ++cell)
+    std::ranges::fill(append_row(kCellsPerCluster * kClusterCount + cell, kRowWeight, 1, 1),
+                      100.0F * static_cast<float>(cell + 1));
+  plan = JobPlan(JobShape{.row_count = 1 << 30, .dimension = kDimension, .k = 64 * kClusterCount});
+
+  compute_anchors();
+
+  EXPECT_LT(anchors.get_row_count(), kCellsPerCluster * kClusterCount / 2);
+  EXPECT_LT(summary.cost(), 1.02 * cost);
+  for (const float row_cost : std::span(reservoir.anchor_costs).last(8)) EXPECT_EQ(row_cost, 0);
+}
+
+TEST_F(CoresetSelectionTest, SmallRegionKeepsClustersThatNoCellResolves) {
+  compute_anchors();
+  const double cost = summary.cost();
+  for (std::uint32_t& cell : reservoir.cells) cell = random.draw_index(8 * kClusterCount);
+  plan = JobPlan(JobShape{.row_count = 1 << 30, .dimension = kDimension, .k = 256 * kClusterCount});
+
+  compute_anchors();
+
+  EXPECT_LT(summary.cost(), 1.02 * cost);
+}
+
 TEST_F(CoresetSelectionTest, DistantCellsOfOneSampledRowKeepTheirAnchors) {
   for (std::uint32_t cell = kClusterCount; cell < kClusterCount + 8; ++cell)
     std::ranges::fill(append_row(cell, kRowWeight, 1, 1), static_cast<float>(100 * cell));
 
   compute_anchors();
 
-  for (const float cost : std::span(anchors.assignment.costs).last(8)) EXPECT_EQ(cost, 0);
+  for (const float cost : std::span(reservoir.anchor_costs).last(8)) EXPECT_EQ(cost, 0);
 }
 
 TEST_F(CoresetSelectionTest, LightRowDoesNotReceiveTheWeightOfItsNeighbors) {
@@ -244,7 +276,7 @@ TEST_F(CoresetSelectionTest, WarmAnchorsAddOnlyTheCellOfANewOutlier) {
 
   compute_anchors(initial_centers);
 
-  EXPECT_EQ(anchors.points.get_row_count(), kClusterCount + 1);
+  EXPECT_EQ(anchors.get_row_count(), kClusterCount + 1);
   EXPECT_NEAR(summary.cost() / cost, 1, 1e-4);
 }
 

@@ -1,45 +1,50 @@
 #include "algorithm/coreset/sample_assembly.h"
 
 #include <algorithm>
+#include <array>
+#include <cfloat>
 #include <ranges>
 
 #include "algorithm/coreset/coreset_selection.h"
+#include "algorithm/reservoir/cell_factors.h"
 #include "base/error.h"
 #include "base/parallel.h"
 
 namespace coreset {
 namespace {
 
-// Rescales the first of `weights`, which are those of `parts`. Appends those of the anchors, and returns their values.
-std::vector<float> match_anchor_weights(std::span<const SampledPart> parts, std::vector<double>& weights) {
+// Rescales the first of `weights`, which are those of `parts`. Appends those of the anchors, and returns their rows.
+std::vector<CompactRows> match_anchor_weights(std::span<const SampledPart> parts, std::vector<double>& weights) {
   // Per anchor: the weight of its ordinary rows in `parts`, and then their factor.
   using RegionValues = std::pair<const SampledPart*, std::vector<double>>;
   std::vector<RegionValues> regions;
   const auto visit_ordinary_rows = [&](const auto& visit_row) {
     for (std::size_t first_row = 0; const SampledPart& part : parts) {
-      auto region =
-          std::ranges::find(regions, part.codec, [](const RegionValues& values) { return values.first->codec; });
+      auto region = std::ranges::find(regions, part.region_weights,
+                                      [](const RegionValues& values) { return values.first->region_weights; });
       if (region == regions.end())
-        region = regions.emplace(region, &part, std::vector<double>(part.codec->get_anchors().row_count));
+        region = regions.emplace(region, &part, std::vector<double>(part.part->anchors.get_row_count()));
       for (std::size_t row = 0; !part.is_priority && row < part.row_indexes.size(); ++row)
         visit_row(region->second[part.part->attributes.labels[part.row_indexes[row]]], weights[first_row + row]);
       first_row += part.row_indexes.size();
     }
   };
   visit_ordinary_rows([](double& sum, double weight) { sum += weight; });
-  std::vector<float> anchor_values;
+  std::vector<CompactRows> anchor_rows;
   for (auto& [part, values] : regions) {
+    std::vector<std::size_t> anchors;
     for (std::size_t anchor = 0; anchor < values.size(); ++anchor) {
       const double weight = part->region_weights->get_anchor_weights().totals(static_cast<int>(anchor));
       const double missing_weight = weight - kMaxAnchorFactor * values[anchor];
       values[anchor] = weight > 0 && values[anchor] > 0 ? std::min(weight / values[anchor], kMaxAnchorFactor) : 1;
       if (missing_weight <= 0) continue;
       weights.push_back(missing_weight);
-      anchor_values.append_range(part->codec->get_anchors().get_row(anchor));
+      anchors.push_back(anchor);
     }
+    anchor_rows.push_back(part->part->anchors.select_rows(anchors));
   }
   visit_ordinary_rows([](double factor, double& weight) { weight *= factor; });
-  return anchor_values;
+  return anchor_rows;
 }
 
 }  // namespace
@@ -51,10 +56,8 @@ std::uint32_t get_stratum(const Reservoir& reservoir, std::size_t row, bool is_p
 
 std::vector<double> list_stratum_factors(const proto::CellFactors& cell_factors) {
   std::vector<double> factors;
-  for (int cell = 0; cell < cell_factors.uncertain_factors_size(); ++cell) {
-    factors.push_back(cell_factors.certain_factors().empty() ? 1 : cell_factors.certain_factors(cell));
-    factors.push_back(cell_factors.uncertain_factors(cell));
-  }
+  for (const auto [certain, uncertain] : decode_cell_factors(cell_factors))
+    factors.append_range(std::array{certain, uncertain});
   return factors;
 }
 
@@ -83,17 +86,32 @@ bool is_part_sampled(const PartRange& part_range, double age, const SampleRange&
          (part_range.is_priority || part_range.overlaps({false, range.first_fraction, range.end_fraction}));
 }
 
+CompactPart::CompactPart(const std::shared_ptr<const PartCodec>& codec, const PartRows& part,
+                         const UnroundedRowVisitor& visit_row)
+    : anchors(codec->get_anchors(), codec), attributes(part.attributes), dither_seeds(part.rows.get_row_count()) {
+  const RowQuantizer& quantizer = codec->get_quantizer();
+  std::vector<float> noise_costs(dither_seeds.size());
+  for (std::size_t row = 0; row < dither_seeds.size(); ++row) {
+    const RowPrecision precision = part.rows.get_precision(row);
+    dither_seeds[row] = precision.dither_seed;
+    noise_costs[row] = static_cast<float>(std::min<double>(quantizer.get_noise_cost(precision), FLT_MAX));
+  }
+  const auto read_block = [&](std::size_t first_row, MutableMatrixView output) {
+    quantizer.dequantize_range(part.rows, first_row, output, visit_row);
+  };
+  rows = CompactRows::encode_rows(read_block, noise_costs, attributes.labels, anchors);
+}
+
 void SampledPart::select_rows(std::span<const double> part_weights, const SampleRange& range) {
   const PartRange selected = is_priority ? PartRange{} : PartRange{false, range.first_fraction, range.end_fraction};
   for (std::size_t row = 0; row < part_weights.size(); ++row) {
-    if (!selected.contains(part->rows.get_precision(row).dither_seed)) continue;
+    if (!selected.contains(part->dither_seeds[row])) continue;
     row_indexes.push_back(row);
     weights.push_back(part_weights[row] / (selected.end_fraction - selected.first_fraction));
   }
 }
 
-CoresetSample assemble_sample(std::vector<SampledPart> parts, std::size_t dimension, bool should_match_anchors,
-                              const UnroundedRowVisitor& visit_row) {
+CoresetSample assemble_sample(std::span<const SampledPart> parts, std::size_t dimension, bool should_match_anchors) {
   CoresetSample sample;
   std::vector<double>& weights = sample.rows.weights;
   std::vector<std::size_t> first_rows;
@@ -101,33 +119,19 @@ CoresetSample assemble_sample(std::vector<SampledPart> parts, std::size_t dimens
     first_rows.push_back(weights.size());
     weights.append_range(part.weights);
   }
-  const std::size_t first_anchor_row = weights.size();
-  const std::vector<float> anchor_values =
-      should_match_anchors ? match_anchor_weights(parts, weights) : std::vector<float>();
+  std::vector<CompactRows> rows(parts.size());
+  if (should_match_anchors) rows.append_range(match_anchor_weights(parts, weights));
   sample.roles.resize(weights.size(), RowRole::kCertain);
-  sample.rows.points = Matrix(weights.size(), dimension);
-  const MutableMatrixView points = sample.rows.points.get_mutable_view();
-  std::ranges::copy(anchor_values, points.data + first_anchor_row * dimension);
   run_parallel(parts.size(), [&](std::size_t index) {
-    // Each part is freed while the matrix grows.
-    const SampledPart sampled = std::move(parts[index]);
-    const PartRows& part = *sampled.part;
-    const bool is_whole = sampled.row_indexes.size() == part.hashes.size();
-    std::vector<QuantizedRows::RowReference> references;
+    const SampledPart& sampled = parts[index];
+    const CompactPart& part = *sampled.part;
     for (std::size_t position = first_rows[index]; const std::size_t row : sampled.row_indexes) {
-      sample.roles[position++] = get_row_role(sampled.is_priority || part.attributes.strata[row] == 0,
-                                              part.rows.get_precision(row).dither_seed);
-      if (!is_whole) references.push_back({&part.rows, row});
+      sample.roles[position++] =
+          get_row_role(sampled.is_priority || part.attributes.strata[row] == 0, part.dither_seeds[row]);
     }
-    QuantizedRows subset;
-    subset.append_scattered_rows(references);
-    const UnroundedRowVisitor visit_part_row = [&](std::size_t row, std::span<double> values) {
-      visit_row(first_rows[index] + row, values);
-    };
-    sampled.codec->dequantize_rows(is_whole ? part.rows : subset,
-                                   points.slice_rows(first_rows[index], sampled.weights.size()),
-                                   visit_row ? visit_part_row : nullptr);
+    rows[index] = part.rows.select_rows(sampled.row_indexes);
   });
+  sample.rows.points = CompactRows::concatenate_rows(rows, dimension);
   return sample;
 }
 

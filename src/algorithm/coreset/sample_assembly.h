@@ -8,8 +8,8 @@
 
 #include "algorithm/coreset/coreset_part.h"
 #include "algorithm/coreset/coreset_plan.h"
-#include "algorithm/coreset/coreset_sampler.h"
-#include "algorithm/sampling/reservoir.h"
+#include "algorithm/reservoir/reservoir.h"
+#include "algorithm/solver/coreset_sampler.h"
 #include "proto/sampling.pb.h"
 
 // Gives the rows of parts, which several jobs share, their weights in one job, and joins them to samples.
@@ -36,25 +36,37 @@ class RegionWeights {
 // Whether a sample of `range` has rows of the part with `part_range` and `age`.
 bool is_part_sampled(const PartRange& part_range, double age, const SampleRange& range);
 
+// A part's rows as samples hold them. Every container has one entry per row.
+struct CompactPart {
+  // `visit_row` may change each row before it is encoded. Parallel.
+  CompactPart(const std::shared_ptr<const PartCodec>& codec, const PartRows& part,
+              const UnroundedRowVisitor& visit_row = {});
+
+  CompactRows anchors;  // All of the region's.
+  CompactRows rows;
+  RowAttributes attributes;
+  std::vector<std::uint16_t> dither_seeds;
+  // For the caches of searches, which take parts with equal identifiers to have equal rows.
+  std::uint64_t identifier = 0;
+};
+
 // The rows of one part that belong to a sample of the coreset.
 struct SampledPart {
   // Takes all rows of a priority part. Of another, takes those in `range`, and divides `part_weights` by its width.
   void select_rows(std::span<const double> part_weights, const SampleRange& range);
 
-  const PartCodec* codec = nullptr;
   const RegionWeights* region_weights = nullptr;
   bool is_priority = false;
-  std::shared_ptr<const PartRows> part;
+  std::shared_ptr<const CompactPart> part;
+  double age = 0;  // Of its slice.
   // Set by select_rows.
   std::vector<std::size_t> row_indexes;
   std::vector<double> weights;
 };
 
-// Returns the rows of `parts`. With `should_match_anchors`, each anchor's ordinary rows are rescaled to their weight in
-// the coreset, and each anchor for which the sample has too few rows follows, with the missing weight. So every sample
-// has every cluster's weight, however small. `visit_row` gets only the rows of `parts`, with their indexes in the
-// result.
-CoresetSample assemble_sample(std::vector<SampledPart> parts, std::size_t dimension, bool should_match_anchors,
-                              const UnroundedRowVisitor& visit_row = {});
+// Returns the rows of `parts`, and shares their values. With `should_match_anchors`, each anchor's ordinary rows are
+// rescaled to their weight in the coreset, and each anchor for which the sample has too few rows follows, with the
+// missing weight. So every sample has every cluster's weight, however small.
+CoresetSample assemble_sample(std::span<const SampledPart> parts, std::size_t dimension, bool should_match_anchors);
 
 }  // namespace coreset

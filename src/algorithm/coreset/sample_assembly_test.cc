@@ -2,6 +2,9 @@
 
 #include <gmock/gmock.h>
 
+#include "algorithm/coreset/part_labels.h"
+#include "algorithm/coreset/part_searches.h"
+
 namespace coreset {
 namespace {
 
@@ -25,25 +28,28 @@ class SampleAssemblyTest : public testing::Test {
     return weights;
   }
 
-  CoresetSample read_rows(bool is_priority, SampleRange range) {
+  SampledPart sample_part(bool is_priority, SampleRange range) {
     const std::array precisions{RowPrecision{8}, RowPrecision{9}, RowPrecision{16}, RowPrecision{0x8001}};
-    auto part = std::make_shared<PartRows>(
-        RowQuantizer(1, 0).quantize_rows({std::array{1.F, 2.F, 3.F, 4.F}.data(), 4, 1}, precisions),
-        RowAttributes{{0, 0, 0, 0}, {1, 1, 1, 9}, {1, 1, 0, 1}});
-    part->hashes.resize(precisions.size());
-    SampledPart sampled{&codec, &weights, is_priority, part};
-    sampled.select_rows(weights.rescale_weights(part->attributes, is_priority), range);
-    return assemble_sample({sampled}, 1, range.end_age >= 1);
+    const PartRows part{RowQuantizer(1, 0).quantize_rows({std::array{1.F, 2.F, 3.F, 4.F}.data(), 4, 1}, precisions),
+                        RowAttributes{{0, 0, 0, 0}, {1, 1, 1, 9}, {1, 1, 0, 1}}};
+    SampledPart sampled{&weights, is_priority, std::make_shared<CompactPart>(codec, part)};
+    sampled.select_rows(weights.rescale_weights(part.attributes, is_priority), range);
+    return sampled;
   }
 
-  PartCodec codec{make_header()};
+  CoresetSample read_rows(bool is_priority, SampleRange range) {
+    return assemble_sample(std::array{sample_part(is_priority, range)}, 1, range.end_age >= 1);
+  }
+
+  std::shared_ptr<const PartCodec> codec = std::make_shared<PartCodec>(make_header());
   RegionWeights weights{make_anchor_weights(), 2, {1, 3}};
 };
 
 TEST_F(SampleAssemblyTest, SampleOfAllSlicesHasEachAnchorsWeightAndEachRowsRole) {
   const CoresetSample sample = read_rows(false, {.end_fraction = 0.5});
 
-  EXPECT_THAT(sample.rows.points.get_view().get_values(), ElementsAre(1, 2, 3, 100));
+  const Matrix points = sample.rows.points.get_view().gather_rows(std::array{0, 1, 2, 3});
+  EXPECT_THAT(points.get_view().get_values(), ElementsAre(1, 2, 3, 100));
   EXPECT_THAT(sample.rows.weights, ElementsAre(8, 8, 8, 5));
   EXPECT_THAT(sample.roles,
               ElementsAre(RowRole::kValidation, RowRole::kTraining, RowRole::kCertain, RowRole::kCertain));
@@ -60,6 +66,65 @@ TEST_F(SampleAssemblyTest, PriorityRowsAreCertainAndHaveTheFactorsOfTheirStrata)
 
   EXPECT_THAT(sample.rows.weights, ElementsAre(3, 3, 1, 27));
   EXPECT_THAT(sample.roles, testing::Each(RowRole::kCertain));
+}
+
+TEST_F(SampleAssemblyTest, CachedLabelsEqualASearchOfTheSampleForEachCenterSet) {
+  const std::array parts{sample_part(false, {.first_fraction = 0.5}), sample_part(false, {.end_fraction = 0.5})};
+  const CoresetSample sample = assemble_sample(parts, 1, /*should_match_anchors=*/true);
+  PartLabels labels;
+
+  for (const std::array<float, 3>& values : {std::array<float, 3>{1, 4, 90}, std::array<float, 3>{80, 3, 0}}) {
+    const MatrixView centers{values.data(), values.size(), 1};
+    labels.add_parts(std::array{parts[1].part}, centers);
+    const Assignment assignment = labels.label_sample(parts, sample.rows.points, centers);
+
+    const Assignment expected = find_nearest_centers(sample.rows.points, centers);
+    EXPECT_EQ(assignment.labels, expected.labels);
+    EXPECT_EQ(assignment.costs, expected.costs);
+  }
+}
+
+TEST_F(SampleAssemblyTest, RestoredLabelsReplaceTheSearchOnlyForTheirCentersAndIfTheyAreValid) {
+  const std::array parts{sample_part(false, {})};
+  const CompactRows rows = assemble_sample(parts, 1, /*should_match_anchors=*/false).rows.points;
+  const auto label_rows = [&](const proto::StoredLabels& stored, std::array<float, 2> centers) {
+    PartLabels labels;
+    labels.restore_labels(stored);
+    const Assignment assignment = labels.label_sample(parts, rows, {centers.data(), centers.size(), 1});
+    return std::pair(assignment, labels.encode_labels());
+  };
+  auto [searched, stored] = label_rows({}, {1, 4});
+  ASSERT_THAT(stored.parts(0).labels(), ElementsAre(0, 0, 1, 1));
+  EXPECT_EQ(label_rows(stored, {1, 4}).first.costs, searched.costs);
+
+  stored.mutable_parts(0)->set_labels(0, 1);
+  EXPECT_THAT(label_rows(stored, {1, 4}).first.labels, ElementsAre(1, 0, 1, 1));
+  EXPECT_THAT(label_rows(stored, {1, 9}).first.labels, ElementsAre(0, 0, 0, 0));
+  stored.mutable_parts(0)->set_labels(0, 2);
+  EXPECT_EQ(label_rows(stored, {1, 4}).first.labels, searched.labels);
+  stored.mutable_parts(0)->clear_labels();
+  EXPECT_EQ(label_rows(stored, {1, 4}).first.labels, searched.labels);
+}
+
+TEST_F(SampleAssemblyTest, SearchesInAdvanceGiveEachRowOfTheSampleItsOwnResult) {
+  std::array parts{sample_part(false, {.first_fraction = 0.5}), sample_part(false, {.end_fraction = 0.5}),
+                   sample_part(true, {})};
+  parts[1].age = 0.5;
+  const CompactRows rows = assemble_sample(parts, 1, /*should_match_anchors=*/true).rows.points;
+  PartSearches searches;
+
+  for (const std::array<double, 3>& values : {std::array<double, 3>{1, 4, 90}, std::array<double, 3>{80, 3, 0}}) {
+    const Float64MatrixView centers{values.data(), values.size(), 1};
+    // A whole group, and one that lacks a part.
+    searches.add_parts(std::span(parts).first(2), centers);
+    const SearchResult result = searches.search_sample(parts, rows, centers);
+    searches.add_parts(parts, centers);
+
+    NearestCenterTracker tracker(rows);
+    const Assignment expected = find_nearest_centers(rows, centers);
+    EXPECT_EQ(tracker.assign(result).labels, expected.labels);
+    EXPECT_EQ(tracker.get_assignment().costs, expected.costs);
+  }
 }
 
 }  // namespace

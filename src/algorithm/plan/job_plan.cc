@@ -9,6 +9,8 @@
 namespace coreset {
 namespace {
 
+// Small regions have few anchors, so all regions together have those of about this many large ones.
+constexpr std::size_t kMaxAnchorSetCount = 4;
 constexpr std::uint64_t kMaxCompleteSizeBytes = 1 << 20;
 constexpr std::size_t kPartValueCount = std::size_t{8} << 20;
 
@@ -38,7 +40,8 @@ JobPlan::JobPlan(const JobShape& shape)
 
 // The second condition covers data with at most k distinct rows. It spends about the bytes that anchors would take.
 bool JobPlan::is_reservoir_sent_whole(std::uint64_t row_count, std::size_t region_count) const {
-  return row_count * dimension * sizeof(float) <= kMaxCompleteSizeBytes || row_count <= 2 * k * region_count;
+  return row_count * dimension * sizeof(float) <= kMaxCompleteSizeBytes ||
+         row_count <= 2 * k * std::min(region_count, kMaxAnchorSetCount);
 }
 
 }  // namespace coreset

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
-#include "algorithm/seeding/seed_list.h"
+#include "algorithm/plan/seed_list.h"
 #include "codec/modulo_codec.h"
 #include "proto/setup.pb.h"
 

@@ -26,15 +26,13 @@ void ClusterTotals::add_part(const ClusterTotals& part) {
   add_values(costs, part.costs);
   add_values(variances, part.variances);
   add_values(changed_row_counts, part.changed_row_counts);
+  std::ranges::transform(is_estimate, part.is_estimate, is_estimate.begin(), std::bit_or());
   validated_cost.add_part(part.validated_cost);
   reassignment_gain += part.reassignment_gain;
 }
 
-ReservoirClusters::ReservoirClusters(const Reservoir& reservoir, Float64MatrixView first_centers)
-    : reservoir_(reservoir),
-      labels_(reservoir.weights.size()),
-      training_weights_(labels_.size()),
-      means_(first_centers) {}
+ReservoirClusters::ReservoirClusters(const Reservoir& reservoir)
+    : reservoir_(reservoir), labels_(reservoir.weights.size()), training_weights_(labels_.size()) {}
 
 ClusterTotals ReservoirClusters::measure_clusters(const Assignment& assignment, Float64MatrixView centers,
                                                   const CenterSet& center_set) {
@@ -46,7 +44,6 @@ ClusterTotals ReservoirClusters::measure_clusters(const Assignment& assignment, 
   has_labels_ = true;
   ClusterTotals totals(centers.row_count);
   for (const ClusterTotals& chunk : chunks) totals.add_part(chunk);
-  update_means(totals);
   return totals;
 }
 
@@ -70,6 +67,7 @@ ClusterTotals ReservoirClusters::sum_rows(std::size_t begin, std::size_t end, co
     totals.training_weights[label] += training_weight;
     totals.costs[label] += cost;
     totals.variances[label] += weight * cost;
+    totals.is_estimate[label] |= role != RowRole::kCertain ? 1 : 0;
     totals.validated_cost.add_row(role, 1 - reservoir_.relative_variances[row],
                                   reservoir_.dither_seeds[row] / kValidationPeriod, cost);
     if (!has_labels_) {
@@ -93,21 +91,25 @@ ClusterTotals ReservoirClusters::sum_rows(std::size_t begin, std::size_t end, co
   return totals;
 }
 
-void ReservoirClusters::update_means(const ClusterTotals& totals) {
-  const ClusterRows clusters(means_.get_row_count(), labels_.size(), kMinChunkRowCount,
-                             [&](std::size_t begin, std::size_t end, const auto& emit) {
-                               for (std::size_t row = begin; row < end; ++row) {
-                                 const std::uint32_t label = labels_[row];
-                                 if (totals.changed_row_counts[label] > 0 &&
-                                     (training_weights_[row] > 0 || totals.training_weights[label] == 0))
-                                   emit(label, row);
-                               }
-                             });
-  run_parallel(means_.get_row_count(), [&](std::size_t cluster) {
+void ReservoirClusters::visit_means(const ClusterTotals& totals, std::span<const std::uint32_t> clusters,
+                                    const std::function<void(std::size_t, std::span<const double>)>& visit) const {
+  std::vector<std::uint8_t> is_listed(totals.weights.size());
+  for (const std::uint32_t cluster : clusters) is_listed[cluster] = 1;
+  const ClusterRows rows(
+      is_listed.size(), labels_.size(), kMinChunkRowCount, [&](std::size_t begin, std::size_t end, const auto& emit) {
+        for (std::size_t row = begin; row < end; ++row) {
+          const std::uint32_t label = labels_[row];
+          if (is_listed[label] != 0 && (training_weights_[row] > 0 || totals.training_weights[label] == 0))
+            emit(label, row);
+        }
+      });
+  const auto get_rows = [&](std::size_t index) {
+    const std::uint32_t cluster = clusters[index];
     const Buffer<double>& weights = totals.training_weights[cluster] > 0 ? training_weights_ : reservoir_.weights;
-    const RowMoments moments = compute_row_moments(reservoir_.points, weights, {}, clusters.get_items(cluster));
-    std::ranges::copy(moments.mean, means_.get_row(cluster).begin());
-  });
+    return WeightedIndexes{rows.get_items(cluster), weights};
+  };
+  visit_moments(reservoir_.points, {}, clusters.size(), get_rows,
+                [&](std::size_t index, const RowMoments& moments) { visit(index, moments.mean); });
 }
 
 }  // namespace coreset

@@ -2,10 +2,12 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <functional>
+#include <span>
 #include <vector>
 
 #include "algorithm/clusters/validation.h"
-#include "algorithm/sampling/reservoir.h"
+#include "algorithm/reservoir/reservoir.h"
 #include "kernels/nearest/center_index.h"
 
 namespace coreset {
@@ -17,7 +19,8 @@ struct ClusterTotals {
         training_weights(cluster_count),
         costs(cluster_count),
         variances(cluster_count),
-        changed_row_counts(cluster_count) {}
+        changed_row_counts(cluster_count),
+        is_estimate(cluster_count) {}
 
   void add_part(const ClusterTotals& part);
 
@@ -27,36 +30,37 @@ struct ClusterTotals {
   std::vector<double> costs;
   std::vector<double> variances;                  // As sum_sampling_variances().
   std::vector<std::uint32_t> changed_row_counts;  // That joined or left it in this round.
+  std::vector<std::uint8_t> is_estimate;          // Whether it has a row that is not certain.
   ValidatedCost validated_cost;
   // By how much the fitted rows that changed their cluster lowered their cost.
   double reassignment_gain = 0;
 };
 
-// Measures a reservoir's clusters in the rounds of one solution. It reads the values of only those clusters whose rows
-// changed. Every sum has a fixed order. Unusable after a call has thrown. Not thread-safe.
+// Measures a reservoir's clusters in the rounds of one solution. Every sum has a fixed order. Unusable after a call has
+// thrown. Not thread-safe.
 class ReservoirClusters {
  public:
   // `reservoir` outlives the object.
-  ReservoirClusters(const Reservoir& reservoir, Float64MatrixView first_centers);
+  explicit ReservoirClusters(const Reservoir& reservoir);
 
   // `assignment` is to `centers`, which `center_set` equals and whose count stays the same. Parallel.
   [[nodiscard]] ClusterTotals measure_clusters(const Assignment& assignment, Float64MatrixView centers,
                                                const CenterSet& center_set);
 
-  // A mean excludes the validation rows, unless its cluster has no other. An empty cluster keeps its last mean, or its
-  // first center.
-  [[nodiscard]] Float64MatrixView get_means() const { return means_; }
+  // Calls visit(i, mean) concurrently for each clusters[i], and reads only their rows. `totals` is the last result of
+  // measure_clusters(). A mean excludes the validation rows, unless its cluster has no other, and is empty if it has
+  // none.
+  void visit_means(const ClusterTotals& totals, std::span<const std::uint32_t> clusters,
+                   const std::function<void(std::size_t index, std::span<const double> mean)>& visit) const;
 
  private:
   ClusterTotals sum_rows(std::size_t begin, std::size_t end, const Assignment& assignment, Float64MatrixView centers,
                          const CenterSet& center_set);
-  void update_means(const ClusterTotals& totals);
 
   const Reservoir& reservoir_;
   bool has_labels_ = false;
   Buffer<std::uint32_t> labels_;  // With underflows resolved.
   Buffer<double> training_weights_;
-  Float64Matrix means_;
 };
 
 }  // namespace coreset

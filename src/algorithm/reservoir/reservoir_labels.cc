@@ -43,7 +43,9 @@ const Assignment& ReservoirLabels::restore_labels(const CenterSet& centers, Exac
 const Assignment& ReservoirLabels::assign_approximately(const CenterSet& centers, bool is_first) {
   if (auto* tracker = std::get_if<NearestCenterTracker>(&tracker_); tracker != nullptr && !is_first)
     return tracker->update(centers);
-  NearestCenterTracker& tracker = tracker_.emplace<NearestCenterTracker>(reservoir_.points);
+  NearestCenterTracker& tracker =
+      tracker_.emplace<NearestCenterTracker>(reservoir_.points, NearestCenterTracker::kDefaultCentersPerRow,
+                                             choose_search_accuracy(centers.get_count(), centers.get_dimension()));
   if (anchors_.row_count == 0) return tracker.assign(centers);
   const Assignment successors = NearestCenterTracker(anchors_).assign(centers);
   Buffer<std::uint32_t> hints(reservoir_.anchor_labels.size());

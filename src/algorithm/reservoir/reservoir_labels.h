@@ -4,8 +4,8 @@
 #include <span>
 #include <variant>
 
+#include "algorithm/reservoir/reservoir.h"
 #include "algorithm/reservoir/slice_labels.h"
-#include "algorithm/sampling/reservoir.h"
 #include "kernels/nearest/exact_label_tracker.h"
 #include "kernels/nearest/nearest_center.h"
 

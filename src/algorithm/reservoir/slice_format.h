@@ -5,7 +5,7 @@
 #include <span>
 #include <string_view>
 
-#include "algorithm/sampling/reservoir.h"
+#include "algorithm/reservoir/reservoir.h"
 #include "base/hash.h"
 
 // What the writer and the reader of a slice share. docs/encodings.md describes the bytes.
@@ -52,5 +52,12 @@ struct SliceBlockLayout {
   std::size_t rows = 0;
   std::size_t end = 0;
 };
+
+// Returns the size of full blocks, without their entries.
+inline std::uint64_t estimate_slice_size(std::uint64_t row_count, std::uint64_t float32_row_count,
+                                         std::size_t dimension) {
+  const SliceBlockLayout block({.row_count = kMaxSliceBlockRowCount}, dimension);
+  return row_count * block.end / kMaxSliceBlockRowCount + float32_row_count * (sizeof(float) - 1) * dimension;
+}
 
 }  // namespace coreset

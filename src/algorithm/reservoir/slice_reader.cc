@@ -1,5 +1,8 @@
 #include "algorithm/reservoir/slice_reader.h"
 
+#include <sys/mman.h>
+#include <unistd.h>
+
 #include <algorithm>
 #include <atomic>
 #include <cstring>
@@ -10,6 +13,9 @@
 
 namespace coreset {
 namespace {
+
+// Smaller windows have fewer rows per cluster, for which a pass loads the cluster's center and sums (journal 2140).
+constexpr std::size_t kWindowSizeBytes = std::size_t{1} << 30;
 
 class SliceRowDecoder final : public RowDecoder {
  public:
@@ -34,6 +40,16 @@ class SliceRowDecoder final : public RowDecoder {
   void prefetch_row(std::size_t index, std::size_t later_index) const override {
     __builtin_prefetch(&rows[later_index]);
     prefetch_values<char>({rows[index].bytes, get_row_size(rows[index].scale)});
+  }
+
+  [[nodiscard]] std::size_t get_window_row_count() const override {
+    return kWindowSizeBytes / std::max(1UZ, anchors_.dimension);
+  }
+
+  void request_row(std::size_t index) const override {
+    const Row& row = rows[index];
+    const std::size_t page_offset = reinterpret_cast<std::uintptr_t>(row.bytes) % sysconf(_SC_PAGESIZE);
+    madvise(const_cast<char*>(row.bytes) - page_offset, page_offset + get_row_size(row.scale), MADV_WILLNEED);
   }
 
   [[nodiscard]] std::size_t get_row_size(float scale) const {

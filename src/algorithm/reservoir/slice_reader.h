@@ -8,8 +8,8 @@
 #include <string_view>
 #include <vector>
 
+#include "algorithm/reservoir/reservoir.h"
 #include "algorithm/reservoir/slice_format.h"
-#include "algorithm/sampling/reservoir.h"
 
 namespace coreset {
 

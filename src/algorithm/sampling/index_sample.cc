@@ -188,7 +188,7 @@ void IndexSample::read_depth_range(std::span<const std::uint32_t> segments, doub
   });
   for (const ChunkWriter& writer : writers) {
     chunks_.append_range(writer.chunks);
-    for (const auto [segment, count] : writer.zero_vector_counts) segments_[segment].zero_vector_count += count;
+    for (const auto& [segment, count] : writer.zero_vector_counts) segments_[segment].zero_vector_count += count;
     read_size_bytes_ += writer.read_size_bytes;
   }
   for (const std::uint32_t segment : segments) segments_[segment].depth = upper;

@@ -10,7 +10,7 @@
 #include <string>
 #include <vector>
 
-#include "algorithm/sampling/cell_factors.h"
+#include "algorithm/reservoir/cell_factors.h"
 #include "algorithm/sampling/region_totals.h"
 #include "algorithm/sampling/reservoir_collector.h"
 #include "algorithm/sampling/sampling_driver.h"
@@ -29,18 +29,29 @@ class MemorySliceCache final : public SliceCache {
     return file == files.end() ? Contents() : Contents{{file->second->data(), file->second->size()}, file->second};
   }
 
-  ByteSink create_slice(const std::string& key) override {
-    key_ = key;
-    return
-        [file = files[key] = std::make_shared<Buffer<char>>()](std::string_view bytes) { file->append_range(bytes); };
+  std::unique_ptr<Writer> create_slice(const std::string& key) override {
+    return std::make_unique<MemoryWriter>(files[key] = std::make_shared<Buffer<char>>());
   }
 
-  Contents commit_slice() override { return open_slice(key_); }
+  std::unique_ptr<Writer> create_temporary_file() override {
+    return std::make_unique<MemoryWriter>(temporary_files.emplace_back(std::make_shared<Buffer<char>>()));
+  }
 
+  void check_space(std::uint64_t size_bytes) override { checked_sizes.push_back(size_bytes); }
+
+  std::vector<std::uint64_t> checked_sizes;
+  std::vector<std::shared_ptr<Buffer<char>>> temporary_files;
   std::map<std::string, std::shared_ptr<Buffer<char>>> files;
 
  private:
-  std::string key_;
+  struct MemoryWriter final : Writer {
+    explicit MemoryWriter(std::shared_ptr<Buffer<char>> buffer) : file(std::move(buffer)) {}
+
+    void append_bytes(std::string_view bytes) override { file->append_range(bytes); }
+    Contents commit_file() override { return {{file->data(), file->size()}, file}; }
+
+    std::shared_ptr<Buffer<char>> file;
+  };
 };
 
 class MemoryRegion final : public SiteChannel {

@@ -1,11 +1,14 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
+#include <memory>
 #include <span>
+#include <string_view>
 #include <vector>
 
-#include "algorithm/sampling/reservoir.h"
+#include "algorithm/reservoir/reservoir.h"
 #include "algorithm/sampling/sample_header.h"
 #include "base/random.h"
 
@@ -17,14 +20,27 @@ struct SiteHeaders {
   std::vector<double> weights;  // The rows' own.
 };
 
+// The bytes that sites have already sent for some rows. See RowFetch::keep_records.
+struct RowRecords {
+  // Returns null if `row` has none.
+  [[nodiscard]] const char* find_record(std::size_t row) const {
+    const auto position = std::ranges::lower_bound(rows, row);
+    if (position == rows.end() || *position != row) return nullptr;
+    return &bytes[bytes.size() / rows.size() * (position - rows.begin())];
+  }
+
+  std::vector<std::uint32_t> rows;  // Ascending.
+  std::string_view bytes;
+  std::shared_ptr<const void> owner;
+};
+
 struct ReservoirAssembly {
   // Without points and anchors. All noise costs are 0, and the origins index the sites of the slice.
   Reservoir reservoir;
   // Per row.
   Buffer<std::uint32_t> modulo_keys;
   Buffer<Bfloat16> sketch_costs;
-  // Empty, or per row null or the bytes that its site has already sent. See RowFetch::keep_records.
-  std::vector<const char*> records;
+  RowRecords records;
 };
 
 // Merges equal rows, and orders them by cell. `random` chooses their representatives.

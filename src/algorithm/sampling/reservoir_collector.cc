@@ -6,7 +6,7 @@
 #include <utility>
 
 #include "algorithm/coreset/coreset_part.h"
-#include "algorithm/sampling/cell_factors.h"
+#include "algorithm/reservoir/cell_factors.h"
 #include "algorithm/sampling/measurement.h"
 #include "algorithm/sampling/region_totals.h"
 #include "algorithm/sampling/sample_totals.h"
@@ -83,17 +83,22 @@ void ReservoirCollector::open_stored_slices() {
   for (const SliceState& slice : slices_) stored_failure_count_ += slice.totals.undecoded_row_count();
 }
 
-ByteSink ReservoirCollector::start_slice(const MissingSlice& slice) { return cache_.create_slice(slice.key); }
-
-void ReservoirCollector::commit_slice(const MissingSlice& slice) {
-  load_slice(slice.index, cache_.commit_slice());
-  if (!slices_[slice.index].encoded)
-    throw Error(ErrorCode::kUnavailable, "cannot read back slice_index={}, which the relay has just stored",
-                slice.index);
+// PilotFetch checks the space for its own files, which are removed as the slices are stored.
+void ReservoirCollector::check_space() const {
+  const SamplingPlan plan(job_);
+  std::uint64_t size_bytes = 0;
+  for (const ListedSlice& listed : listed_slices_.value()) {
+    const auto rows = std::views::iota(0UZ, listed.rows.modulo_keys.size());
+    const std::size_t exact_row_count =
+        std::ranges::count_if(rows, [&](std::size_t row) { return is_row_exact(plan, listed.rows, row); });
+    size_bytes += estimate_slice_size(rows.size(), exact_row_count, plan.dimension);
+  }
+  cache_.check_space(size_bytes);
 }
 
 void ReservoirCollector::list_rows(SiteChannel& sites) {
   listed_slices_ = listing_.value().fetch_headers(sites);
+  check_space();
   for (const auto [index, listed] : std::views::zip(listed_indexes_, *listed_slices_))
     *slices_[index].totals.mutable_sample_sizes() = listed.totals.sample_sizes();
   sample_.directory = SampleDirectory(sites.get_site_count());
@@ -103,8 +108,7 @@ void ReservoirCollector::list_rows(SiteChannel& sites) {
 
 bool ReservoirCollector::plan_anchors(SiteChannel& sites) {
   if (!pilot_fetch_)
-    pilot_fetch_.emplace(job_, sample_.directory, listed_slices_.value(), sample_.inputs.log.get_cell_count(),
-                         pilot_records_);
+    pilot_fetch_.emplace(job_, sample_.directory, listed_slices_.value(), sample_.inputs.log.get_cell_count(), cache_);
   const Pilot* pilot = pilot_fetch_->fetch_pilot(sites);
   if (pilot == nullptr) return false;
   if (pilot->rows.empty()) sample_.inputs.predictions.Clear();
@@ -124,15 +128,19 @@ bool ReservoirCollector::fetch_slices(SiteChannel& sites) {
       if (!slices_[index].encoded) missing.push_back({index, sample_.slice_keys[index], std::move(listed)});
     }
     listed_slices_->clear();
-    slice_fetch_.emplace(job_, sample_.inputs.log, sample_.directory, sample_.anchors, std::move(missing),
-                         static_cast<SliceOutput&>(*this));
+    const auto load_new_slice = [this](std::size_t index, SliceCache::Contents contents) {
+      load_slice(index, std::move(contents));
+      if (!slices_[index].encoded)
+        throw Error(ErrorCode::kUnavailable, "cannot read back slice_index={}, which the relay has just stored", index);
+    };
+    slice_fetch_.emplace(job_, sample_.inputs.log, sample_.directory, sample_.anchors, std::move(missing), cache_,
+                         load_new_slice);
   }
   return slice_fetch_->fetch_slices(sites, max_failure_count - stored_failure_count_);
 }
 
 proto::ReservoirSummary ReservoirCollector::open_sample() {
   slice_fetch_.reset();
-  pilot_records_ = Buffer<char>();
   TotalsSum sum(sample_.inputs.log.get_cell_count());
   std::vector<EncodedSlice> encoded;
   for (SliceState& slice : slices_) {
@@ -145,8 +153,9 @@ proto::ReservoirSummary ReservoirCollector::open_sample() {
     for (std::size_t row = reservoir.slice_offsets[slice]; row < reservoir.slice_offsets[slice + 1]; ++row)
       reservoir.origins[row] = sample_.directory.locate_row(slice, reservoir.origins[row]);
   });
-  proto::ReservoirSummary summary = summarize_cell_weights(reservoir, sum.cell_weights.size());
-  *summary.mutable_totals() = sum.encode_totals();
+  proto::ReservoirSummary summary = summarize_cell_weights(
+      reservoir, sum.cell_weights, /*is_estimate=*/std::isfinite(sample_.inputs.log.get_depth()));
+  *summary.mutable_totals() = sum.totals;
   summary.set_read_size_bytes(listing_.value().get_read_size_bytes());
   return summary;
 }

@@ -15,22 +15,6 @@
 
 namespace coreset {
 
-// The relay's store, as one job sees it. One slice is written at a time.
-class SliceCache {
- public:
-  struct Contents {
-    std::string_view bytes;  // Empty if the slice is missing.
-    std::shared_ptr<const void> owner;
-  };
-
-  virtual ~SliceCache() = default;
-
-  // Thread-safe.
-  [[nodiscard]] virtual Contents open_slice(const std::string& key) = 0;
-  [[nodiscard]] virtual ByteSink create_slice(const std::string& key) = 0;
-  [[nodiscard]] virtual Contents commit_slice() = 0;
-};
-
 // What a relay's log says about its reservoir.
 struct ReservoirInputs {
   proto::RegionSetup setup;
@@ -53,7 +37,7 @@ struct RegionSample {
 
 // Builds a region's reservoir: computes the anchors from a pilot unless they are inherited, and fetches the slices that
 // the cache lacks. The result does not depend on the cache. Not thread-safe.
-class ReservoirCollector : private SliceOutput {
+class ReservoirCollector {
  public:
   // `cache` must outlive the object.
   ReservoirCollector(ReservoirInputs inputs, SliceCache& cache);
@@ -72,12 +56,10 @@ class ReservoirCollector : private SliceOutput {
     proto::ReservoirTotals totals;
   };
 
-  [[nodiscard]] ByteSink start_slice(const MissingSlice& slice) override;
-  void commit_slice(const MissingSlice& slice) override;
-
   void load_slice(std::size_t index, SliceCache::Contents contents);
   // Decodes the anchors, which complete the slices' keys.
   void open_stored_slices();
+  void check_space() const;
   void list_rows(SiteChannel& sites);
   [[nodiscard]] bool plan_anchors(SiteChannel& sites);
   [[nodiscard]] bool fetch_slices(SiteChannel& sites);
@@ -95,7 +77,6 @@ class ReservoirCollector : private SliceOutput {
   std::optional<SampleListing> listing_;
   std::uint64_t sample_size_ = 0;
   std::optional<std::vector<ListedSlice>> listed_slices_;
-  Buffer<char> pilot_records_;
   std::optional<PilotFetch> pilot_fetch_;
   std::uint64_t stored_failure_count_ = 0;
   std::optional<SliceFetch> slice_fetch_;

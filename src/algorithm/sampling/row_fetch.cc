@@ -14,36 +14,30 @@ CellReferences::CellReferences(const proto::JobSetup& job, MatrixView reference_
     : codec(job.dimension(), SamplingPlan(job).bit_count, job.seed()),
       points(reference_points),
       indexes(std::move(cell_indexes)),
-      prepared_points(SamplingPlan(job).is_exact ? 0 : points.row_count) {
-  run_parallel(prepared_points.size(),
-               [&](std::size_t index) { prepared_points[index] = codec.prepare_reference(points.get_row(index)); });
+      prepared_points(SamplingPlan(job).is_exact ? 0 : points.row_count, job.dimension()) {
+  run_parallel(prepared_points.get_row_count(), [&](std::size_t index) {
+    std::ranges::copy(codec.prepare_reference(points.get_row(index)), prepared_points.get_row(index).begin());
+  });
 }
 
 void RowFetch::add_row(std::size_t slice, const ReservoirAssembly& rows, std::size_t row) {
-  const bool is_exact = plan_.is_exact || rows.reservoir.sample_counts[row] >= kHeavySampleCount;
+  const bool is_exact = is_row_exact(plan_, rows, row);
   origins_.push_back(directory_.locate_row(slice, rows.reservoir.origins[row]));
   rows_.push_back({rows.reservoir.cells[row], rows.modulo_keys[row], is_exact ? Encoding::kExact : Encoding::kCoded,
-                   rows.records.empty() ? nullptr : rows.records[row]});
+                   rows.records.find_record(row)});
   noise_costs_.push_back(0);
 }
 
-std::size_t RowFetch::get_row_size_bytes(bool is_exact) const {
-  return is_exact ? plan_.dimension * sizeof(float) : ModuloCodec::get_row_size_bytes(plan_.dimension, plan_.bit_count);
-}
+void RowFetch::keep_records() { kept_records_.assign(rows_.size() * get_sent_row_size(plan_, plan_.is_exact), 0); }
 
-void RowFetch::keep_records(Buffer<char>& records) {
-  records.resize(rows_.size() * get_row_size_bytes(plan_.is_exact));
-  kept_records_ = records;
-}
-
-const char* RowFetch::get_record(std::size_t row) const {
-  if (!plan_.is_exact && rows_[row].encoding == Encoding::kExact) return nullptr;
-  return &kept_records_[row * get_row_size_bytes(plan_.is_exact)];
+std::string_view RowFetch::get_records(std::size_t begin, std::size_t end) const {
+  const std::size_t row_size_bytes = get_sent_row_size(plan_, plan_.is_exact);
+  return view_bytes(kept_records_).substr(begin * row_size_bytes, (end - begin) * row_size_bytes);
 }
 
 std::string RowFetch::fetch_page(SiteChannel& sites, std::size_t site, std::span<const std::uint32_t> rows,
-                                 bool is_exact) const {
-  const std::size_t row_size_bytes = get_row_size_bytes(is_exact);
+                                 bool is_exact) {
+  const std::size_t row_size_bytes = get_sent_row_size(plan_, is_exact);
   const bool has_records = is_exact == plan_.is_exact;
   const auto find_record = [&](std::uint32_t row) { return has_records ? rows_[row].record : nullptr; };
   std::vector<std::uint32_t> sample_indexes;
@@ -79,13 +73,14 @@ void RowFetch::decode_page(std::span<const std::uint32_t> rows, std::string_view
   const std::size_t row_size_bytes = bytes.size() / rows.size();
   for (std::size_t index = 0; index < rows.size(); ++index) {
     const std::size_t next_index = std::min(index + 1, rows.size() - 1);
-    prefetch_values<double>(references.prepared_points[indexes[next_index]]);
+    prefetch_values<double>(references.prepared_points.get_row(indexes[next_index]));
     prefetch_values<float>(references.points.get_row(indexes[next_index]));
     prefetch_values<float>(output.get_row(rows[next_index]));
     const std::uint32_t row = rows[index];
-    const std::optional<float> noise_cost = references.codec.decode_row(
-        bytes.substr(index * row_size_bytes, row_size_bytes), rows_[row].modulo_key,
-        references.points.get_row(indexes[index]), references.prepared_points[indexes[index]], output.get_row(row));
+    const std::optional<float> noise_cost =
+        references.codec.decode_row(bytes.substr(index * row_size_bytes, row_size_bytes), rows_[row].modulo_key,
+                                    references.points.get_row(indexes[index]),
+                                    references.prepared_points.get_row(indexes[index]), output.get_row(row));
     noise_costs_[row] = noise_cost.value_or(0);
     if (noise_cost) continue;
     rows_[row].encoding = Encoding::kFailed;

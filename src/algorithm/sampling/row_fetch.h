@@ -24,8 +24,16 @@ struct CellReferences {
   ModuloCodec codec;
   MatrixView points;
   std::vector<std::uint32_t> indexes;
-  std::vector<std::vector<double>> prepared_points;  // Empty if the job's rows travel as float32.
+  Float64Matrix prepared_points;  // Empty if the job's rows travel as float32.
 };
+
+[[nodiscard]] inline bool is_row_exact(const SamplingPlan& plan, const ReservoirAssembly& rows, std::size_t row) {
+  return plan.is_exact || rows.reservoir.sample_counts[row] >= kHeavySampleCount;
+}
+
+[[nodiscard]] inline std::size_t get_sent_row_size(const SamplingPlan& plan, bool is_exact) {
+  return is_exact ? plan.dimension * sizeof(float) : ModuloCodec::get_row_size_bytes(plan.dimension, plan.bit_count);
+}
 
 // Fetches the values of some reservoir rows. Each is a pure function of the row and its reference. Not thread-safe.
 class RowFetch {
@@ -36,10 +44,10 @@ class RowFetch {
   // Precedes fetch_rows. `rows` are those of `slice`.
   void add_row(std::size_t slice, const ReservoirAssembly& rows, std::size_t row);
 
-  // Follows add_row. Makes fetch_rows keep each row's code, or its values if the job codes no row, in `records`.
-  void keep_records(Buffer<char>& records);
-  // Returns those bytes, or null if the row had none.
-  [[nodiscard]] const char* get_record(std::size_t row) const;
+  // Follows add_row. Makes fetch_rows keep a record of each row: its code, or its values if the job codes no row.
+  void keep_records();
+  // A row that must travel exactly in a job that codes others has an unused record.
+  [[nodiscard]] std::string_view get_records(std::size_t begin, std::size_t end) const;
 
   // Writes the rows to the first rows of `output`. With null `references`, all are exact. A row whose code fails is
   // fetched exactly. Returns false, without the remaining rows, once over `max_failure_count` have failed.
@@ -62,9 +70,8 @@ class RowFetch {
     const char* record;
   };
 
-  [[nodiscard]] std::size_t get_row_size_bytes(bool is_exact) const;
   [[nodiscard]] std::string fetch_page(SiteChannel& sites, std::size_t site, std::span<const std::uint32_t> rows,
-                                       bool is_exact) const;
+                                       bool is_exact);
   // Appends the rows that fail to `exact_rows`.
   void decode_page(std::span<const std::uint32_t> rows, std::string_view bytes, const CellReferences& references,
                    MutableMatrixView output, std::vector<std::uint32_t>& exact_rows);
@@ -73,7 +80,7 @@ class RowFetch {
   const SampleDirectory& directory_;
   std::vector<RowOrigin> origins_;
   std::vector<Row> rows_;
-  std::span<char> kept_records_;
+  Buffer<char> kept_records_;
   std::vector<float> noise_costs_;
   // The rows that each stream has yet to receive: as codes, and then exactly.
   std::vector<RowStream> streams_;

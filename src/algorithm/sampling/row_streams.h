@@ -6,7 +6,7 @@
 #include <span>
 #include <vector>
 
-#include "algorithm/sampling/reservoir.h"
+#include "algorithm/reservoir/reservoir.h"
 
 namespace coreset {
 

@@ -5,7 +5,7 @@
 #include <span>
 #include <vector>
 
-#include "algorithm/sampling/reservoir.h"
+#include "algorithm/reservoir/reservoir.h"
 #include "proto/sampling.pb.h"
 #include "proto/setup.pb.h"
 

@@ -132,7 +132,11 @@ std::vector<ListedSlice> SampleListing::fetch_headers(SiteChannel& sites) {
     return std::string();
   });
   std::vector<ListedSlice> listed(slices_.size());
-  run_parallel(listed.size(), [&](std::size_t index) { listed[index] = assemble_slice(slices_[index]); });
+  run_parallel(listed.size(), [&](std::size_t index) {
+    listed[index] = assemble_slice(slices_[index]);
+    slices_[index].totals.clear();
+    slices_[index].headers.clear();
+  });
   slices_.clear();
   return listed;
 }

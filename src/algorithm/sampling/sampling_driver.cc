@@ -8,7 +8,7 @@
 #include <ranges>
 
 #include "algorithm/plan/stale_plan.h"
-#include "algorithm/sampling/cell_factors.h"
+#include "algorithm/reservoir/cell_factors.h"
 #include "algorithm/sampling/measurement.h"
 #include "algorithm/sampling/plan_inheritance.h"
 #include "algorithm/sampling/region_totals.h"
@@ -136,7 +136,7 @@ class SamplingDriver {
                      plan_.max_resend_count);
       plan.add_sample_sizes(summary.totals().sample().sample_size());
     }
-    describe_reservoirs(summaries, sum_totals(summaries));
+    describe_reservoirs(summaries, sum_totals(summaries), merge_cell_weights(summaries, outcome_.seeding.seed_count()));
     outcome_.seeding.set_read_size_bytes(counts.read_size_bytes);
     *plan.mutable_job() = job_;
     plan.mutable_entries()->Assign(log_.get_entries().begin(), log_.get_entries().end());
@@ -159,10 +159,11 @@ class SamplingDriver {
       outcome_.forecasts.push_back(parse_message<proto::CoresetOutcome>(summary.forecast()));
     }
     const TotalsSum sum = sum_totals(summaries);
-    describe_reservoirs(summaries, sum);
+    const CellWeights cells = merge_cell_weights(summaries, plan.seed_count());
+    describe_reservoirs(summaries, sum, cells);
     check_inherited_sample(sum.totals.sample(),
                            static_cast<double>(std::reduce(plan.sample_sizes().begin(), plan.sample_sizes().end())));
-    check_inherited_cells(summaries, sum);
+    check_inherited_cells(cells, sum.totals.sample().has_weights());
     return outcome_;
   }
 
@@ -189,13 +190,10 @@ class SamplingDriver {
   }
 
   // A cell that is far from the others needs its samples however little weight it has left, and no total shows that.
-  void check_inherited_cells(std::span<const proto::ReservoirSummary> summaries, const TotalsSum& sum) const {
-    std::vector<double> certain_weights(sum.cell_weights.size());
-    for (const proto::ReservoirSummary& summary : summaries)
-      std::ranges::transform(certain_weights, summary.certain_weights(), certain_weights.begin(), std::plus());
-    const std::size_t count =
-        count_undersampled_cells(SamplingLog(outcome_.plan.entries()).get_rates(), reservoir_size_, sum.cell_weights,
-                                 certain_weights, sum.totals.sample().has_weights());
+  void check_inherited_cells(const CellWeights& cells, bool has_weights) const {
+    const std::vector certain_weights(std::from_range, cells.sampled | std::views::transform(&ByCertainty::certain));
+    const std::size_t count = count_undersampled_cells(SamplingLog(outcome_.plan.entries()).get_rates(),
+                                                       reservoir_size_, cells.totals, certain_weights, has_weights);
     if (count > 0) throw StalePlan(fmt::format("cell_count={} cells have shrunk to too few sampled rows", count));
   }
 
@@ -351,25 +349,27 @@ class SamplingDriver {
     outcome_.row_count = job_.row_count() - zero_vector_count;
   }
 
-  [[nodiscard]] TotalsSum sum_totals(std::span<const proto::ReservoirSummary> summaries) const {
-    TotalsSum sum(outcome_.seeding.seed_count());
+  [[nodiscard]] static TotalsSum sum_totals(std::span<const proto::ReservoirSummary> summaries) {
+    TotalsSum sum(/*cell_count=*/0);
     for (const proto::ReservoirSummary& summary : summaries) sum.add_totals(summary.totals());
     return sum;
   }
 
-  void describe_reservoirs(std::span<const proto::ReservoirSummary> summaries, const TotalsSum& sum) {
+  void describe_reservoirs(std::span<const proto::ReservoirSummary> summaries, const TotalsSum& sum,
+                           const CellWeights& cells) {
     const proto::SampleTotals& sample = sum.totals.sample();
     outcome_.transform = index_plan_.transform();
-    count_rows(sum.cell_weights, sample.zero_vector_count());
+    count_rows(cells.totals, sample.zero_vector_count());
     outcome_.seeding.set_index_row_count(sample.index_row_count());
-    outcome_.cell_factors =
-        compute_cell_factors(sum.cell_weights, outcome_.total_weight, summaries, sample.has_weights());
     outcome_.sketch_rounding_cost = sum.totals.sketch_rounding_cost() / cost_scale_;
     outcome_.has_shared_cell = sum.totals.has_shared_cell();
     for (const proto::ReservoirSummary& summary : summaries) {
       outcome_.region_row_counts.push_back(summary.row_count());
       outcome_.reservoir_row_count += summary.row_count();
     }
+    outcome_.cell_factors =
+        compute_cell_factors(cells, outcome_.total_weight, sample.has_weights(),
+                             depth_ == kAllRows ? std::nullopt : std::optional<double>(sample.sample_size()));
   }
 
   RegionChannel& regions_;

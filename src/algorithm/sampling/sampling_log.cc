@@ -4,7 +4,7 @@
 #include <cstdint>
 #include <utility>
 
-#include "algorithm/seeding/seed_list.h"
+#include "algorithm/plan/seed_list.h"
 #include "base/error.h"
 
 namespace coreset {

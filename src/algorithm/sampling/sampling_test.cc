@@ -35,6 +35,23 @@ TestRun expect_accurate_sample(TestData& data) {
   return run;
 }
 
+TEST(SamplingTest, RelayChecksItsSpaceForExactRowsAndForThePilot) {
+  TestData data(1, 1, kRowCount / 8);
+  // The heavy rows travel exactly.
+  data.weights.assign(data.rows.get_row_count(), 1e-4);
+  for (std::size_t row = 0; row < data.weights.size(); row += 200) data.weights[row] = 1;
+  const TestRun run(make_sites(data), data.parameters);
+
+  const MemorySliceCache& cache = run.nodes->regions[0].cache;
+  const auto sum_sizes = [](const auto& files) {
+    double size_bytes = 0;
+    for (const auto& file : files) size_bytes += static_cast<double>(file->size());
+    return testing::DoubleNear(size_bytes, 0.03 * size_bytes);
+  };
+  EXPECT_THAT(std::vector<double>(std::from_range, cache.checked_sizes),
+              testing::ElementsAre(sum_sizes(cache.files | std::views::values), sum_sizes(cache.temporary_files)));
+}
+
 TEST(SamplingTest, OrdinaryRowsNeedOneDepthAndSixRoundTrips) {
   TestData data;
   const TestRun run = expect_accurate_sample(data);

@@ -9,10 +9,10 @@
 #include <vector>
 
 #include "algorithm/plan/sampling_plan.h"
+#include "algorithm/plan/seed_list.h"
 #include "algorithm/sampling/index_sample.h"
 #include "algorithm/sampling/sample_header.h"
 #include "algorithm/sampling/sensitivity.h"
-#include "algorithm/seeding/seed_list.h"
 #include "catalog/state/partition_runs.h"
 #include "proto/sampling.pb.h"
 #include "proto/setup.pb.h"

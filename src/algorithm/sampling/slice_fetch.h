@@ -1,6 +1,5 @@
 #pragma once
 
-#include <array>
 #include <cstddef>
 #include <functional>
 #include <memory>
@@ -9,9 +8,10 @@
 #include <vector>
 
 #include "algorithm/reservoir/slice_writer.h"
-#include "algorithm/sampling/row_fetch.h"
+#include "algorithm/sampling/batched_row_fetch.h"
 #include "algorithm/sampling/sample_listing.h"
 #include "algorithm/sampling/sampling_log.h"
+#include "algorithm/sampling/slice_cache.h"
 #include "kernels/nearest/center_index.h"
 
 namespace coreset {
@@ -22,63 +22,38 @@ struct MissingSlice {
   ListedSlice listed;
 };
 
-// Receives the bytes of one slice after another.
-class SliceOutput {
+// Fetches the rows of slices, assigns them to anchors, and stores them. A slice's bytes do not depend on the other
+// slices. Not thread-safe.
+class SliceFetch : private BatchedRowFetch::Lists {
  public:
-  virtual ~SliceOutput() = default;
+  using LoadSlice = std::function<void(std::size_t index, SliceCache::Contents contents)>;
 
-  [[nodiscard]] virtual ByteSink start_slice(const MissingSlice& slice) = 0;
-  virtual void commit_slice(const MissingSlice& slice) = 0;
-};
-
-// Fetches the rows of slices in batches of bounded size, assigns them to anchors, and encodes them. One batch is
-// fetched while the previous one is stored. A slice's bytes do not depend on the other slices. Not thread-safe.
-class SliceFetch {
- public:
   // The references and `anchors`, which may be empty only if all slices are, must outlive the object.
   SliceFetch(const proto::JobSetup& job, const SamplingLog& log, const SampleDirectory& directory, MatrixView anchors,
-             std::vector<MissingSlice> slices, SliceOutput& output);
+             std::vector<MissingSlice> slices, SliceCache& cache, LoadSlice load_slice);
+  SliceFetch(const SliceFetch&) = delete;
+  SliceFetch& operator=(const SliceFetch&) = delete;
 
-  // Returns false once over `max_failure_count` rows have failed to decode. If `sites` throws, a call with the same
-  // count continues from the rows received. After an exception from `output` the object is unusable.
-  [[nodiscard]] bool fetch_slices(SiteChannel& sites, std::size_t max_failure_count);
+  // As BatchedRowFetch::fetch_rows.
+  [[nodiscard]] bool fetch_slices(SiteChannel& sites, std::size_t max_failure_count) {
+    return row_fetch_.fetch_rows(sites, references_ ? &*references_ : nullptr, max_failure_count);
+  }
 
  private:
-  // Rows of one slice that are assigned and encoded together.
-  struct Block {
-    std::size_t slice;
-    std::size_t begin;
-    std::size_t end;
-  };
+  void add_row(std::size_t slice, std::size_t row, RowFetch& fetch) const override;
+  void store_block(const BatchedRowFetch::Block& block, const RowFetch& fetch, std::size_t first_row,
+                   MatrixView points) override;
+  void append_rows(const BatchedRowFetch::Block& block, MatrixView points, std::span<const float> noise_costs);
 
-  struct Batch {
-    Batch(const proto::JobSetup& job, const SampleDirectory& directory) : fetch(job, directory) {}
-
-    std::vector<Block> blocks;
-    RowFetch fetch;
-    MutableMatrixView points;
-  };
-
-  // Returns null after the last.
-  [[nodiscard]] std::unique_ptr<Batch> plan_batch();
-  void store_block(const Block& block, MatrixView points, std::span<const float> noise_costs);
-  void store_batch(const Batch& batch);
-
-  const proto::JobSetup& job_;
-  const SampleDirectory& directory_;
   MatrixView anchors_;
   std::vector<MissingSlice> slices_;
-  SliceOutput& output_;
-  std::size_t batch_row_count_;
+  SliceCache& cache_;
+  LoadSlice load_slice_;
+  BatchedRowFetch row_fetch_;
   std::optional<CellReferences> references_;
   std::optional<CenterIndex> anchor_index_;
-
-  std::array<Matrix, 2> buffers_;
-  std::size_t next_slice_ = 0;
-  std::size_t next_row_ = 0;
-  std::size_t failure_count_ = 0;
-  std::unique_ptr<Batch> pending_batch_;
-  std::unique_ptr<Batch> fetched_batch_;
+  // Of the slice that is being stored.
+  std::unique_ptr<SliceCache::Writer> file_;
   std::optional<SliceWriter> writer_;
 };
 

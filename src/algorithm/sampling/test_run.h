@@ -116,7 +116,7 @@ struct TestRun {
   [[nodiscard]] double estimate_cost(MatrixView centers) const {
     double cost = 0;
     for (const Reservoir& reservoir : reservoirs) {
-      const std::vector<double> weights = rescale_weights(reservoir, outcome.cell_factors);
+      const Buffer<double> weights = rescale_weights(reservoir, outcome.cell_factors);
       cost += compute_cost(read_all_rows(reservoir.points), weights, centers) -
               std::inner_product(weights.begin(), weights.end(), reservoir.noise_costs.begin(), 0.0);
     }

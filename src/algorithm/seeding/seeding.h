@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "algorithm/plan/sampling_plan.h"
-#include "algorithm/seeding/seed_list.h"
+#include "algorithm/plan/seed_list.h"
 #include "base/random.h"
 #include "kernels/sketch/cell_assignment.h"
 #include "proto/seeding.pb.h"

@@ -49,7 +49,7 @@ void complete_permutation(std::vector<std::size_t>& order) {
 
 }  // namespace
 
-LabelOverlap::LabelOverlap(const WeightedPoints& rows, Float64MatrixView previous, Float64MatrixView centers,
+LabelOverlap::LabelOverlap(WeightedView rows, Float64MatrixView previous, Float64MatrixView centers,
                            const RowLabels& labels, const ColumnFactors& factors, ColumnFactors all_factors)
     : factors_(normalize_factors(factors)),
       all_factors_(std::move(all_factors)),
@@ -90,10 +90,12 @@ bool LabelOverlap::contains_center(std::size_t center, std::span<const std::size
   if (distance * distance <= (std::isinf(negligible_cost_) ? 0 : negligible_cost_)) return true;
   double weight = 0;
   double scatter = 0;
+  Matrix buffer = after_.rows.points.make_buffer();
   for (const std::size_t row : members) {
+    const std::span<const float> values = after_.rows.points.read_row(row, buffer);
     double projection = 0;
     for (std::size_t column = 0; column < mean.size(); ++column)
-      projection += direction[column] * factors[column] * (after_.rows.points.get_row(row)[column] - mean[column]);
+      projection += direction[column] * factors[column] * (values[column] - mean[column]);
     weight += after_.rows.weights[row];
     scatter += after_.rows.weights[row] * (projection / distance) * (projection / distance);
   }
@@ -138,7 +140,7 @@ LabelOverlap::Segment LabelOverlap::describe_segment(std::size_t center, std::sp
 SegmentMatching LabelOverlap::match_labels() const {
   const std::size_t k = after_.centers.row_count;
   const std::size_t id_count = std::min(k, before_.centers.row_count);
-  const std::vector<double>& weights = before_.rows.weights;
+  const std::span<const double> weights = before_.rows.weights;
   const double mean_weight = std::accumulate(weights.begin(), weights.end(), 0.0) / static_cast<double>(weights.size());
   const std::vector<double> min_stationary_weights = compute_min_stationary_weights();
   const ClusterRows clusters = group_rows_by_label(after_.labels, k);

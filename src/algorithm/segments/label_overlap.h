@@ -19,8 +19,8 @@ class LabelOverlap {
  public:
   // `labels` are the nearest of `centers`. `factors` is `all_factors` without the changed constant columns. `rows` and
   // both sets of centers outlive the object.
-  LabelOverlap(const WeightedPoints& rows, Float64MatrixView previous, Float64MatrixView centers,
-               const RowLabels& labels, const ColumnFactors& factors, ColumnFactors all_factors);
+  LabelOverlap(WeightedView rows, Float64MatrixView previous, Float64MatrixView centers, const RowLabels& labels,
+               const ColumnFactors& factors, ColumnFactors all_factors);
 
   [[nodiscard]] const RowLabels& get_earlier_labels() const { return before_.labels; }
   // Whether the earlier centers describe the rows as a whole.

@@ -31,8 +31,26 @@ double compute_row_cost(std::span<const float> row, std::span<const double> cent
   return std::accumulate(sums.begin(), sums.end(), 0.0);
 }
 
+class ScaledColumns final : public RowDecoder {
+ public:
+  ScaledColumns(RowView points, std::span<const double> factors) : points_(points), factors_(factors) {}
+
+  void decode_row(std::size_t index, std::span<float> output) const override {
+    points_.copy_row(index, output);
+    for (std::size_t column = 0; column < output.size(); ++column)
+      output[column] = static_cast<float>(output[column] * factors_[column]);
+  }
+  void prefetch_row(std::size_t index, std::size_t later_index) const override {
+    points_.prefetch_row(std::array{index, later_index}, 0);
+  }
+
+ private:
+  RowView points_;
+  std::span<const double> factors_;
+};
+
 // Searches `row_indexes`, unless there is no row or no center.
-void search_rows(MatrixView points, std::span<const std::uint32_t> row_indexes, CenterSet centers,
+void search_rows(RowView points, std::span<const std::uint32_t> row_indexes, CenterSet centers,
                  const NearCentersSink& sink) {
   if (row_indexes.empty() || centers.get_count() == 0) return;
   CenterIndex(std::move(centers), SearchAccuracy::kExact, {.row_count = row_indexes.size()})
@@ -47,9 +65,10 @@ ColumnFactors normalize_factors(ColumnFactors factors) {
   return factors;
 }
 
-RowLabels find_labels(MatrixView points, Float64MatrixView centers, const ColumnFactors& factors) {
+RowLabels find_labels(RowView points, Float64MatrixView centers, const ColumnFactors& factors) {
   if (std::ranges::min(factors) == 1) return find_nearest_centers(points, centers).labels;
-  return find_nearest_centers(scale_columns(points, factors), scale_columns(centers, factors)).labels;
+  const ScaledColumns scaled(points, factors);
+  return find_nearest_centers({scaled, points.row_count, points.dimension}, scale_columns(centers, factors)).labels;
 }
 
 std::vector<std::uint32_t> find_equal_rows(Float64MatrixView rows, Float64MatrixView others) {
@@ -63,7 +82,7 @@ std::vector<std::uint32_t> find_equal_rows(Float64MatrixView rows, Float64Matrix
   return result;
 }
 
-RowLabels find_previous_labels(MatrixView points, const RowLabels& labels, Float64MatrixView previous,
+RowLabels find_previous_labels(RowView points, const RowLabels& labels, Float64MatrixView previous,
                                std::span<const std::uint32_t> equal_ids) {
   const CenterSet centers(previous);
   std::vector<std::uint32_t> changed_ids(std::from_range, std::views::iota(0UZ, previous.row_count));
@@ -81,7 +100,7 @@ RowLabels find_previous_labels(MatrixView points, const RowLabels& labels, Float
   // No other unchanged center is nearer to these rows than their own.
   search_rows(points, unchanged_center_rows, centers.gather_centers(changed_ids),
               [&](std::size_t row, const NearCenters& nearest) {
-                ids[row] = std::min(std::pair(centers.compute_cost(points.get_row(row), ids[row]), ids[row]),
+                ids[row] = std::min(std::pair(centers.compute_cost(points.read_row(row), ids[row]), ids[row]),
                                     std::pair(nearest.cost, changed_ids[nearest.label]))
                                .second;
               });
@@ -90,21 +109,23 @@ RowLabels find_previous_labels(MatrixView points, const RowLabels& labels, Float
   return ids;
 }
 
-Labeling::Labeling(const WeightedPoints& labeled_rows, Float64MatrixView label_centers, RowLabels row_labels,
+Labeling::Labeling(WeightedView labeled_rows, Float64MatrixView label_centers, RowLabels row_labels,
                    const ColumnFactors& factors)
     : rows(labeled_rows), centers(label_centers), labels(std::move(row_labels)), costs(labels.size()) {
   run_parallel_blocks(labels.size(), kBlockRowCount, [&](std::size_t begin, std::size_t end) {
+    Matrix buffer = rows.points.make_buffer();
     for (std::size_t row = begin; row < end; ++row)
-      costs[row] = compute_row_cost(rows.points.get_row(row), centers.get_row(labels[row]), factors);
+      costs[row] = compute_row_cost(rows.points.read_row(row, buffer), centers.get_row(labels[row]), factors);
   });
 }
 
 std::size_t Labeling::find_costliest_column(const ColumnFactors& factors) const {
   std::vector<double> shares(factors.size());
+  Matrix buffer = rows.points.make_buffer();
   for (std::size_t row = 0; row < costs.size(); ++row) {
     if (costs[row] == 0) continue;
     for (auto [share, value, center_value, factor] :
-         std::views::zip(shares, rows.points.get_row(row), centers.get_row(labels[row]), factors))
+         std::views::zip(shares, rows.points.read_row(row, buffer), centers.get_row(labels[row]), factors))
       share += rows.weights[row] * (compute_column_cost(value, center_value, factor) / costs[row]);
   }
   return std::ranges::max_element(shares) - shares.begin();

@@ -7,6 +7,7 @@
 #include <span>
 #include <vector>
 
+#include "algorithm/solver/clustering.h"
 #include "base/buffer.h"
 #include "base/matrix.h"
 #include "base/parallel.h"
@@ -32,19 +33,19 @@ template <typename T>
   return scaled;
 }
 
-[[nodiscard]] RowLabels find_labels(MatrixView points, Float64MatrixView centers, const ColumnFactors& factors);
+[[nodiscard]] RowLabels find_labels(RowView points, Float64MatrixView centers, const ColumnFactors& factors);
 
 // Returns for each of `rows` the index of the first equal one of `others`, or kNoCenter.
 [[nodiscard]] std::vector<std::uint32_t> find_equal_rows(Float64MatrixView rows, Float64MatrixView others);
 
 // Returns the nearest of `previous` for `points`, which have `labels` among other centers. `equal_ids` is
 // find_equal_rows() of those and `previous`. The time follows the number of centers that differ.
-[[nodiscard]] RowLabels find_previous_labels(MatrixView points, const RowLabels& labels, Float64MatrixView previous,
+[[nodiscard]] RowLabels find_previous_labels(RowView points, const RowLabels& labels, Float64MatrixView previous,
                                              std::span<const std::uint32_t> equal_ids);
 
 // Each row's label under one set of centers, and its float64 cost. `rows` and `centers` outlive it.
 struct Labeling {
-  Labeling(const WeightedPoints& labeled_rows, Float64MatrixView label_centers, RowLabels row_labels,
+  Labeling(WeightedView labeled_rows, Float64MatrixView label_centers, RowLabels row_labels,
            const ColumnFactors& factors);
 
   // Returns the column with the largest mean share of a row's cost. Unlike in a total, a few extreme rows do not
@@ -55,7 +56,7 @@ struct Labeling {
   [[nodiscard]] double find_median_cost(std::span<const std::size_t> row_indexes) const;
   [[nodiscard]] double find_median_cost() const;
 
-  const WeightedPoints& rows;
+  WeightedView rows;
   Float64MatrixView centers;
   RowLabels labels;
   std::vector<double> costs;

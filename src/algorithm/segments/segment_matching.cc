@@ -25,11 +25,13 @@ constexpr double kMaxNoiseDeviation = 0x1p45;
 // So many rows estimate that share to within a sixth.
 constexpr std::size_t kSimulatedRowCount = 4096;
 
-float find_max_row_magnitude(MatrixView points) {
-  constexpr std::size_t kBlockRowCount = 1024;
+float find_max_row_magnitude(RowView points) {
+  constexpr std::size_t kBlockRowCount = 128;
   std::vector<float> maxima(points.row_count / kBlockRowCount + 1);
   run_parallel_blocks(points.row_count, kBlockRowCount, [&](std::size_t begin, std::size_t end) {
-    maxima[begin / kBlockRowCount] = find_max_magnitude(points.slice_rows(begin, end - begin));
+    Matrix block(end - begin, points.dimension);
+    points.read_rows(begin, end, block.get_mutable_view());
+    maxima[begin / kBlockRowCount] = find_max_magnitude(block);
   });
   return std::ranges::max(maxima);
 }
@@ -61,7 +63,7 @@ bool omit_new_constants(Float64MatrixView previous, Float64MatrixView centers, C
 }
 
 // Returns whether `centers_if_standardized` fit the rows almost as well as `centers`, and better than earlier.centers.
-bool is_already_standardized(const WeightedPoints& rows, const EarlierSegments& earlier, Float64MatrixView centers) {
+bool is_already_standardized(WeightedView rows, const EarlierSegments& earlier, Float64MatrixView centers) {
   if (earlier.centers_if_standardized.get_row_count() == 0) return false;
   const auto find_median_cost = [&](Float64MatrixView candidates) {
     const ColumnFactors factors(centers.dimension, 1);
@@ -73,7 +75,7 @@ bool is_already_standardized(const WeightedPoints& rows, const EarlierSegments& 
 
 // Returns the share of the weight for which noise decides whether the label is kept, if each row lay on its new center.
 // As in a coreset, the weighted sum of squared errors is divided equally among the rows.
-double simulate_uncertain_share(const WeightedPoints& rows, const RowLabels& ids, Float64MatrixView previous,
+double simulate_uncertain_share(WeightedView rows, const RowLabels& ids, Float64MatrixView previous,
                                 Float64MatrixView ordered, const ColumnFactors& factors, double noise_cost) {
   if (noise_cost == 0) return 0;
   const std::size_t stride = ids.size() / kSimulatedRowCount + 1;
@@ -102,14 +104,14 @@ double simulate_uncertain_share(const WeightedPoints& rows, const RowLabels& ids
 
 }  // namespace
 
-SegmentMatching match_segments(WeightedPoints rows, EarlierSegments earlier, Float64MatrixView unscaled_centers,
+SegmentMatching match_segments(WeightedRows rows, EarlierSegments earlier, Float64MatrixView unscaled_centers,
                                double noise_cost) {
   if (std::ranges::equal(earlier.centers.get_view().get_values(), unscaled_centers.get_values()) &&
       std::ranges::all_of(earlier.column_factors, [](double factor) { return factor == 1; })) {
     return {.order = {std::from_range, std::views::iota(0UZ, unscaled_centers.row_count)}, .changed_row_share = 0};
   }
   const double scale = compute_value_scale(find_max_row_magnitude(rows.points));
-  scale_values(rows.points.get_mutable_view(), scale);
+  rows.points = rows.points.scale_rows(scale);
   earlier.centers = scale_centers(earlier.centers, scale);
   earlier.centers_if_standardized = scale_centers(earlier.centers_if_standardized, scale);
   const Float64MatrixView previous = earlier.centers;
@@ -181,12 +183,6 @@ std::string describe_mismatch(SegmentMismatch mismatch, std::span<const std::str
                      mismatch.column < feature_names.size() ? fmt::format("{:?}", feature_names[mismatch.column])
                                                             : fmt::to_string(mismatch.column),
                      has_initial_centers ? kUnits : "");
-}
-
-double measure_changed_share(const WeightedPoints& rows, Float64MatrixView previous, Float64MatrixView centers) {
-  const RowLabels before = find_nearest_centers(rows.points, previous).labels;
-  const RowLabels after = find_nearest_centers(rows.points, centers).labels;
-  return compute_share(rows.weights, [&](std::size_t row) { return before[row] != after[row]; });
 }
 
 }  // namespace coreset

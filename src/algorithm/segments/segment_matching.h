@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "algorithm/solver/coreset_sampler.h"
 #include "base/matrix.h"
 
 // Gives new centers the IDs of earlier ones (docs/analytics.md, "Segment IDs"). Deterministic.
@@ -43,16 +44,11 @@ struct SegmentMatching {
 
 // Maximizes the weight of the `rows` that keep their label. Values may have any magnitude in float32's range. IDs from
 // centers.row_count on are dropped. `noise_cost` is the rows' weighted mean squared quantization error.
-[[nodiscard]] SegmentMatching match_segments(WeightedPoints rows, EarlierSegments earlier, Float64MatrixView centers,
+[[nodiscard]] SegmentMatching match_segments(WeightedRows rows, EarlierSegments earlier, Float64MatrixView centers,
                                              double noise_cost = 0);
 
 // Returns the warning for users. `feature_names` may be empty. `has_initial_centers` is false for an earlier job's.
 [[nodiscard]] std::string describe_mismatch(SegmentMismatch mismatch, std::span<const std::string> feature_names,
                                             bool has_initial_centers);
-
-// Returns the share of the weight of `rows` whose nearest center has another index in `centers` than in `previous`. All
-// are scaled by compute_value_scale().
-[[nodiscard]] double measure_changed_share(const WeightedPoints& rows, Float64MatrixView previous,
-                                           Float64MatrixView centers);
 
 }  // namespace coreset

@@ -60,8 +60,8 @@ TEST(SegmentMatchingTest, UnrelatedCentersGetAPermutation) {
   constexpr std::size_t kCenterCount = 2000;
   const WeightedPoints rows{convert_matrix<float>(draw_rows(random, 16 * kCenterCount).get_view()),
                             std::vector(16 * kCenterCount, 1.0)};
-  SegmentMatching matching =
-      match_segments(rows, {draw_rows(random, kCenterCount - 100)}, draw_rows(random, kCenterCount));
+  SegmentMatching matching = match_segments({rows.points, rows.weights}, {draw_rows(random, kCenterCount - 100)},
+                                            draw_rows(random, kCenterCount));
   std::vector<std::size_t> expected_indexes(kCenterCount);
   std::ranges::iota(expected_indexes, 0);
   std::ranges::sort(matching.order);

@@ -43,8 +43,9 @@ Move find_best_prefix(const Clustering& clustering, std::size_t source, std::spa
   const double target_weight = moments.weights[best.target];
   std::vector<double> sums(points.dimension);  // Of weighted differences from source_mean.
   double weight = 0;
+  Matrix buffer = points.make_buffer();
   for (std::size_t index = 0; index < rows.size(); ++index) {
-    const std::span<const float> row = points.get_row(rows[index].row);
+    const std::span<const float> row = points.read_row(rows[index].row, buffer);
     const double row_weight = weights[rows[index].row];
     weight += row_weight;
     if (2 * weight > source_weight) break;

@@ -19,6 +19,14 @@ constexpr double kSufficientMoveGain = 0.005;
 // than quantization error, and moving its center changes many labels.
 constexpr double kMinRowGain = 1e-3;
 constexpr std::size_t kMaxLocalStepCount = 4;
+// A cluster of fewer sampled rows, as of outliers, moves at once: its mean changes with every row that comes or goes.
+constexpr double kMinWellSampledRowCount = 32;
+
+// A cluster's variance is its cost times its weight over its effective row count.
+bool is_well_sampled(const MergedClusters& clusters, std::size_t cluster) {
+  return clusters.moments.costs[cluster] * clusters.moments.weights[cluster] >
+         kMinWellSampledRowCount * clusters.variances[cluster];
+}
 
 // The weights and costs are those of all rows. The means exclude the validation rows of each cluster that has others.
 Float64Moments compute_fitted_moments(const CoresetSample& sample, const Assignment& assignment,
@@ -72,32 +80,54 @@ double MovingCenters::compute_free_share() const {
   return static_cast<double>(std::ranges::count(is_free_, 1)) / static_cast<double>(is_free_.size());
 }
 
-CenterMoves MovingCenters::move_centers(const MergedClusters& clusters, Float64MatrixView partition_centers) {
+std::vector<double> MovingCenters::free_significant_centers(const MergedClusters& clusters) {
   const std::size_t k = centers_.get_row_count();
   const double mean_cost = sum_values(clusters.moments.costs) / static_cast<double>(k);
   const double mean_weight = sum_values(clusters.moments.weights) / static_cast<double>(k);
   if (compute_free_share() > kMaxSelectiveShare) std::ranges::fill(is_free_, 1);
   std::vector<double> gains(k);
+  run_parallel(k, [&](std::size_t cluster) {
+    const double weight = clusters.moments.weights[cluster];
+    if (weight == 0) return;
+    const double gain =
+        weight * compute_mean_offset(clusters.moments.means.get_row(cluster), centers_.get_row(cluster), is_cosine_);
+    const double min_gain =
+        std::max(std::min(kMinNoiseMultiple * clusters.variances[cluster] / weight, kSufficientMoveGain * mean_cost),
+                 kMinRowGain * mean_cost * weight / mean_weight);
+    if (mobility_ == Mobility::kSignificant && gain > min_gain) is_free_[cluster] = 1;
+    if (is_free(cluster)) gains[cluster] = gain;
+  });
+  return gains;
+}
+
+CenterMoves MovingCenters::move_centers(const MergedClusters& clusters, Float64MatrixView partition_centers) {
+  const std::size_t k = centers_.get_row_count();
+  const double mean_cost = sum_values(clusters.moments.costs) / static_cast<double>(k);
+  std::vector<double> gains = free_significant_centers(clusters);
+  const bool is_selective = compute_free_share() <= kMaxSelectiveShare;
   std::vector<double> costs(k);
+  run_parallel(k, [&](std::size_t cluster) {
+    const double offset =
+        compute_float64_cost(clusters.moments.means.get_row(cluster), partition_centers.get_row(cluster));
+    costs[cluster] = std::max(0.0, clusters.moments.costs[cluster] - clusters.moments.weights[cluster] * offset);
+  });
+  double well_sampled_gain = 0;
+  for (std::size_t cluster = 0; cluster < k; ++cluster)
+    well_sampled_gain += is_well_sampled(clusters, cluster) ? gains[cluster] : 0;
+  const bool is_deferred = is_selective && well_sampled_gain <= kNegligibleGain * sum_values(costs);
   run_parallel(k, [&](std::size_t cluster) {
     const double weight = clusters.moments.weights[cluster];
     if (weight == 0) return;
     const std::span<const double> mean = clusters.moments.means.get_row(cluster);
     const std::span<double> center = centers_.get_row(cluster);
-    const double gain = weight * compute_mean_offset(mean, center, is_cosine_);
-    const double min_gain =
-        std::max(std::min(kMinNoiseMultiple * clusters.variances[cluster] / weight, kSufficientMoveGain * mean_cost),
-                 kMinRowGain * mean_cost * weight / mean_weight);
-    if (mobility_ == Mobility::kSignificant && gain > min_gain) is_free_[cluster] = 1;
-    if (is_free(cluster)) {
-      gains[cluster] = gain;
+    if (is_deferred && is_well_sampled(clusters, cluster)) {
+      gains[cluster] = 0;
+    } else if (is_free(cluster)) {
       std::ranges::copy(mean, center.begin());
       if (is_cosine_) normalize_center(center);
     }
     if (mobility_ != Mobility::kNone) round_center(center, kMaxRoundingCost * mean_cost / weight);
-    const double scatter =
-        clusters.moments.costs[cluster] - weight * compute_float64_cost(mean, partition_centers.get_row(cluster));
-    costs[cluster] = std::max(0.0, scatter) + weight * compute_float64_cost(mean, center);
+    costs[cluster] += weight * compute_float64_cost(mean, center);
   });
   // If some centers need float64, rounding the others saves no bytes, and they keep their exact length instead.
   if (is_cosine_ && !is_float32(centers_)) {
@@ -105,7 +135,7 @@ CenterMoves MovingCenters::move_centers(const MergedClusters& clusters, Float64M
       if (is_free(cluster)) normalize_center(centers_.get_row(cluster));
     }
   }
-  return {sum_values(gains), sum_values(costs)};
+  return {sum_values(gains), sum_values(costs), /*are_weights_stale=*/is_selective && !is_deferred};
 }
 
 RefinedCenters collect_centers(const MovingCenters& centers, const CenterMoves& moves, Float64Matrix partition_centers,
@@ -133,7 +163,7 @@ RefinedCenters refine_locally(const std::function<void(const RowVisitor&)>& visi
       clusters.validated_cost.add_part(sum_coreset_costs(part, assignment));
     });
     const CenterMoves moves = moving.move_centers(clusters, centers);
-    if (moves.is_negligible() || step == kMaxLocalStepCount)
+    if (moves.is_settled() || step == kMaxLocalStepCount)
       return collect_centers(moving, moves, std::move(centers), std::move(clusters));
   }
 }

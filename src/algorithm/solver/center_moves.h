@@ -5,8 +5,8 @@
 #include <span>
 #include <vector>
 
-#include "algorithm/coreset/coreset_sampler.h"
 #include "algorithm/solver/clustering.h"
+#include "algorithm/solver/coreset_sampler.h"
 #include "algorithm/solver/refined_centers.h"
 
 // One Lloyd step on rows that are measured in parts.
@@ -32,12 +32,20 @@ struct MergedClusters {
   ValidatedCost validated_cost;  // Of the partition centers.
 };
 
+// A warm start takes no further step for this fraction of the cost.
+inline constexpr double kNegligibleGain = 5e-4;
+
 struct CenterMoves {
   double gain = 0;
   double cost = 0;  // Of the clusters around the new centers.
+  // Whether a selective step has moved the center of a well-sampled cluster. The measured weights can then be off by
+  // many times their sampling error.
+  bool are_weights_stale = false;
 
-  // Whether a further step would gain too little for a warm start.
-  [[nodiscard]] bool is_negligible() const { return gain <= 5e-4 * cost; }
+  // Whether the step gained at most `max_gain` of the cost, and the measured weights describe the new centers.
+  [[nodiscard]] bool is_settled(double max_gain = kNegligibleGain) const {
+    return !are_weights_stale && gain <= max_gain * cost;
+  }
 };
 
 // If more than this share of the centers is free, no labels are stable, and all centers become free.
@@ -48,7 +56,8 @@ class MovingCenters {
  public:
   MovingCenters(Float64Matrix centers, Mobility mobility, bool is_cosine);
 
-  // Moves the free centers, after freeing those whose move is significant. Once most are free, all are.
+  // Moves the free centers, after freeing those whose move is significant. Once most are free, all are. Until
+  // then, moves that would make the weights stale wait until their total gain is worth a further step.
   CenterMoves move_centers(const MergedClusters& clusters, Float64MatrixView partition_centers);
 
   [[nodiscard]] const Float64Matrix& get_centers() const { return centers_; }
@@ -56,6 +65,9 @@ class MovingCenters {
   [[nodiscard]] double compute_free_share() const;
 
  private:
+  // Returns the gain of each free center's move, and 0 for the others.
+  std::vector<double> free_significant_centers(const MergedClusters& clusters);
+
   Float64Matrix centers_;
   Mobility mobility_;
   bool is_cosine_;

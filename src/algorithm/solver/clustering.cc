@@ -27,8 +27,14 @@ void Clustering::measure_clusters(const Assignment& assignment, Float64MatrixVie
     const bool is_unchanged = previous && clusters_.weights[cluster] > 0 &&
                               std::ranges::equal(previous->get_items(cluster), get_members(cluster));
     has_changed_[cluster] = is_unchanged ? 0 : 1;
-    if (!is_unchanged) measure_cluster(cluster, assignment, centers.get_row(cluster));
   });
+  const auto get_changed_rows = [&](std::size_t cluster) {
+    return has_changed_[cluster] != 0 ? WeightedIndexes{get_members(cluster), rows_.weights} : WeightedIndexes{};
+  };
+  visit_moments(rows_.points, assignment.costs, k, get_changed_rows,
+                [&](std::size_t cluster, const RowMoments& moments) {
+                  if (has_changed_[cluster] != 0) store_moments(cluster, moments, centers.get_row(cluster));
+                });
   mean_weight_ = sum_values(clusters_.weights) / static_cast<double>(k);
   cost_ = sum_values(clusters_.costs) + sum_values(normalization_costs_);
 }
@@ -50,16 +56,16 @@ void Clustering::round_cluster_center(std::size_t cluster, std::span<double> cen
   round_center(center, kMaxRoundingCost * get_mean_cluster_cost() / weight);
 }
 
-void Clustering::measure_cluster(std::size_t cluster, const Assignment& assignment, std::span<const double> center) {
-  const RowMoments moments = compute_row_moments(rows_.points, rows_.weights, assignment.costs, get_members(cluster));
+void Clustering::store_moments(std::size_t cluster, const RowMoments& moments, std::span<const double> center) {
   const std::span<double> mean = clusters_.means.get_row(cluster);
   std::ranges::copy(moments.mean.empty() ? center : moments.mean, mean.begin());
   double cost = moments.cost - moments.weight * compute_float64_cost(center, mean);
   if (cost < kMinResolvedCostFraction * moments.cost) {
     const CenterSet mean_set(clusters_.means.get_view().slice_rows(cluster, 1));
     cost = 0;
+    Matrix buffer = rows_.points.make_buffer();
     for (const std::size_t row : get_members(cluster))
-      cost += rows_.weights[row] * mean_set.compute_cost(rows_.points.get_row(row), 0);
+      cost += rows_.weights[row] * mean_set.compute_cost(rows_.points.read_row(row, buffer), 0);
   }
   clusters_.weights[cluster] = moments.weight;
   clusters_.costs[cluster] = cost;

@@ -19,12 +19,21 @@ inline constexpr double kMaxRoundingCost = 1e-5;
 
 // Rows with one positive weight each.
 struct WeightedView {
-  WeightedView(MatrixView row_values, std::span<const double> row_weights) : points(row_values), weights(row_weights) {}
+  WeightedView(RowView row_values, std::span<const double> row_weights) : points(row_values), weights(row_weights) {}
   // NOLINTNEXTLINE(google-explicit-constructor)
   WeightedView(const WeightedPoints& rows) : WeightedView(rows.points, rows.weights) {}
 
-  MatrixView points;
+  RowView points;
   std::span<const double> weights;
+};
+
+// Some rows of a RowView, with weights of their own.
+struct WeightedSubset {
+  // NOLINTNEXTLINE(google-explicit-constructor)
+  operator WeightedView() const { return {points.get_view(), weights}; }
+
+  RowSubset points;
+  std::vector<double> weights;
 };
 
 // The clusters of some rows, which follow moving centers. Runs on the compute threads. Not thread-safe.
@@ -33,8 +42,9 @@ class Clustering {
   // `rows` outlives the object. With `is_cosine`, centers have unit length. Between vectors of unit length, the squared
   // distance is twice the cosine distance.
   explicit Clustering(WeightedView rows, bool is_cosine = false,
-                      std::size_t centers_per_row = NearestCenterTracker::kDefaultCentersPerRow)
-      : rows_(rows), is_cosine_(is_cosine), tracker_(rows.points, centers_per_row) {}
+                      std::size_t centers_per_row = NearestCenterTracker::kDefaultCentersPerRow,
+                      SearchAccuracy accuracy = SearchAccuracy::kApproximate)
+      : rows_(rows), is_cosine_(is_cosine), tracker_(rows.points, centers_per_row, accuracy) {}
 
   // Assigns the rows as NearestCenterTracker::update() does, and measures the clusters.
   void update(Float64MatrixView centers) { measure_clusters(assign_rows(centers), centers); }
@@ -46,6 +56,10 @@ class Clustering {
   // Like a first update(), with a likely center for each row.
   void start_from_hints(Float64MatrixView centers, std::span<const std::uint32_t> hints) {
     measure_clusters(tracker_.assign(centers, hints), centers);
+  }
+  // Like a first update(), whose search among `centers` has already given `result`.
+  void start_from_search(Float64MatrixView centers, const SearchResult& result) {
+    measure_clusters(tracker_.assign(result), centers);
   }
 
   [[nodiscard]] WeightedView get_rows() const { return rows_; }
@@ -82,7 +96,7 @@ class Clustering {
   void round_cluster_center(std::size_t cluster, std::span<double> center) const;
 
  private:
-  void measure_cluster(std::size_t cluster, const Assignment& assignment, std::span<const double> center);
+  void store_moments(std::size_t cluster, const RowMoments& moments, std::span<const double> center);
 
   WeightedView rows_;
   bool is_cosine_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <optional>
+#include <ranges>
 #include <utility>
 
 #include "algorithm/solver/cost_comparison.h"
@@ -18,10 +19,6 @@ constexpr std::size_t kMinRowCount = 32768;
 constexpr std::size_t kMaxFullWarmRowCount = 131072;
 constexpr std::size_t kMinWarmRowsPerCenter = 64;
 constexpr std::size_t kMaxConvergenceIterationCount = 20;
-// A row's weights, its tracker's entries and its seeding candidates.
-constexpr std::size_t kRowOverheadBytes = 160;
-// Centers, means and split centers, in float64.
-constexpr std::size_t kCenterCopyCount = 12;
 
 double choose_half_fraction(std::uint64_t coreset_row_count, std::size_t k) {
   const std::size_t row_count =
@@ -30,13 +27,25 @@ double choose_half_fraction(std::uint64_t coreset_row_count, std::size_t k) {
          CoresetSampler::kRangeCount;
 }
 
-WeightedPoints read_fitted_rows(CoresetSampler& sampler, double first_fraction, double end_fraction) {
+WeightedRows read_fitted_rows(CoresetSampler& sampler, double first_fraction, double end_fraction) {
   return remove_validation_rows(sampler.read_rows({first_fraction, end_fraction}));
+}
+
+// Like read_fitted_rows(), with the sampler's search of those rows.
+std::pair<WeightedRows, std::optional<SearchResult>> read_warm_rows(CoresetSampler& sampler, SampleRange range,
+                                                                    Float64MatrixView centers) {
+  SearchedSample sample = sampler.read_searched_rows(range, centers);
+  if (sample.search) {
+    const auto get_result = [&rows = sample.search->rows](std::size_t row) { return rows[row]; };
+    sample.search->rows =
+        Buffer<NearCenters>(std::from_range, list_fitted_rows(sample) | std::views::transform(get_result));
+  }
+  return {remove_validation_rows(sample), std::move(sample.search)};
 }
 
 // Refinement needs each cluster's weight and cost, to choose the precision of its center.
 CoresetSolution measure_final_centers(CoresetSampler& sampler, Float64MatrixView centers) {
-  const WeightedPoints rows =
+  const WeightedRows rows =
       sampler.read_sample(0, choose_sample_fraction(sampler.get_row_count(), count_search_rows(centers.row_count)));
   Float64Moments clusters =
       compute_cluster_moments(rows.points, rows.weights, find_nearest_centers(rows.points, centers), centers);
@@ -60,10 +69,13 @@ CoresetSolution solve_coreset(CoresetSampler& sampler, const SolverOptions& opti
 std::optional<CoresetSolution> adapt_centers(CoresetSampler& sampler, const SolverOptions& options,
                                              Float64MatrixView centers) {
   if (centers.row_count == 0) return std::nullopt;
-  const double fraction = choose_half_fraction(sampler.get_row_count(), options.k);
-  const WeightedPoints training = read_fitted_rows(sampler, 0, fraction);
+  const auto [training_range, held_out_range] = list_warm_ranges(sampler.get_row_count(), options.k);
+  const Float64Matrix resized = centers.row_count == options.k ? Float64Matrix() : resize_centers(centers, options.k);
+  const Float64MatrixView searched_centers = centers.row_count == options.k ? centers : resized.get_view();
+  auto [training, training_search] = read_warm_rows(sampler, training_range, searched_centers);
+  auto [held_out, held_out_search] = read_warm_rows(sampler, held_out_range, searched_centers);
   std::optional<WarmSolution> warm =
-      try_warm_start(training, read_fitted_rows(sampler, fraction, 2 * fraction), centers, options);
+      try_warm_start({training, std::move(training_search)}, {held_out, std::move(held_out_search)}, centers, options);
   if (!warm) return std::nullopt;
   return CoresetSolution{std::move(warm->solution), true, warm->mobility};
 }
@@ -76,7 +88,7 @@ std::optional<CoresetSolution> start_warm(CoresetSampler& sampler, const SolverO
 
 std::optional<CoresetSolution> converge_centers(CoresetSampler& sampler, const SolverOptions& options,
                                                 Float64Matrix centers) {
-  const WeightedPoints rows = read_fitted_rows(sampler, 0, choose_final_fraction(sampler.get_row_count(), options.k));
+  const WeightedRows rows = read_fitted_rows(sampler, 0, choose_final_fraction(sampler.get_row_count(), options.k));
   Solution solution = LocalSearch(rows, {.clusters = {.means = std::move(centers)}}, {options.seed}, options.is_cosine)
                           .relocate_centers()
                           .run_iterations(kMaxConvergenceIterationCount)
@@ -94,12 +106,9 @@ double choose_final_fraction(std::uint64_t coreset_row_count, std::size_t k) {
   return choose_sample_fraction(coreset_row_count, std::max(kMinRowCount, kRowsPerCenter * k));
 }
 
-std::uint64_t estimate_solver_bytes(std::uint64_t coreset_row_count, std::size_t k, std::size_t dimension) {
-  const double row_count =
-      std::max(2 * choose_half_fraction(coreset_row_count, k), choose_final_fraction(coreset_row_count, k)) *
-      static_cast<double>(coreset_row_count);
-  return static_cast<std::uint64_t>(row_count) * (dimension * sizeof(float) + kRowOverheadBytes) +
-         kCenterCopyCount * k * dimension * sizeof(double);
+std::array<SampleRange, 2> list_warm_ranges(std::uint64_t coreset_row_count, std::size_t k) {
+  const double fraction = choose_half_fraction(coreset_row_count, k);
+  return {{{0, fraction}, {fraction, 2 * fraction}}};
 }
 
 }  // namespace coreset

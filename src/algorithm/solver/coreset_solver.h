@@ -1,11 +1,12 @@
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <optional>
 
-#include "algorithm/coreset/coreset_sampler.h"
 #include "algorithm/solver/center_moves.h"
+#include "algorithm/solver/coreset_sampler.h"
 #include "algorithm/solver/solver.h"
 #include "base/matrix.h"
 #include "proto/refinement.pb.h"
@@ -52,7 +53,7 @@ double choose_sample_fraction(std::uint64_t coreset_row_count, std::size_t row_c
 // Returns the end_fraction of the last sample of a cold start.
 double choose_final_fraction(std::uint64_t coreset_row_count, std::size_t k);
 
-// Returns about the most memory that solve_coreset() needs.
-std::uint64_t estimate_solver_bytes(std::uint64_t coreset_row_count, std::size_t k, std::size_t dimension);
+// Returns the ranges of a warm start's two samples.
+std::array<SampleRange, 2> list_warm_ranges(std::uint64_t coreset_row_count, std::size_t k);
 
 }  // namespace coreset

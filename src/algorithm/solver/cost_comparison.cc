@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <limits>
-#include <utility>
+#include <ranges>
 
 #include "algorithm/clusters/cluster_moments.h"
 
@@ -21,19 +21,23 @@ double sum_validated_cost(const ValidatedCost& cost) { return cost.fitted_cost +
 
 }  // namespace
 
-WeightedPoints remove_validation_rows(CoresetSample sample) {
-  auto& [points, weights] = sample.rows;
-  // The last rows fill the gaps, so that only an eighth of the values move.
-  std::size_t row_count = weights.size();
-  for (std::size_t row = row_count; row-- > 0;) {
-    weights[row] *= get_training_factor(sample.roles[row]);
-    if (sample.roles[row] != RowRole::kValidation || row == --row_count) continue;
-    weights[row] = weights[row_count];
-    std::ranges::copy(points.get_row(row_count), points.get_row(row).begin());
+std::vector<std::size_t> list_fitted_rows(const CoresetSample& sample) {
+  std::vector<std::size_t> row_indexes(std::from_range, std::views::iota(0UZ, sample.roles.size()));
+  for (std::size_t row = row_indexes.size(); row-- > 0;) {
+    if (sample.roles[row] != RowRole::kValidation) continue;
+    row_indexes[row] = row_indexes.back();
+    row_indexes.pop_back();
   }
-  weights.resize(row_count);
-  points.resize_rows(row_count);
-  return std::move(sample.rows);
+  return row_indexes;
+}
+
+WeightedRows remove_validation_rows(const CoresetSample& sample) {
+  const std::vector<std::size_t> row_indexes = list_fitted_rows(sample);
+  std::vector<double> weights;
+  weights.reserve(row_indexes.size());
+  for (const std::size_t row : row_indexes)
+    weights.push_back(sample.rows.weights[row] * get_training_factor(sample.roles[row]));
+  return {sample.rows.points.select_rows(row_indexes), std::move(weights)};
 }
 
 ValidatedCost sum_coreset_costs(const CoresetSample& sample, const Assignment& assignment) {

@@ -1,14 +1,19 @@
 #pragma once
 
+#include <cstddef>
+#include <vector>
+
 #include "algorithm/clusters/validation.h"
-#include "algorithm/coreset/coreset_sampler.h"
+#include "algorithm/solver/coreset_sampler.h"
 #include "kernels/nearest/center_index.h"
 
 // The one comparison of two solutions, in jobs, recluster jobs and fits in memory.
 namespace coreset {
 
-// Returns the rows that a solver may fit, with weights that stand for the whole sample.
-WeightedPoints remove_validation_rows(CoresetSample sample);
+// Returns the indexes of the rows that a solver may fit.
+std::vector<std::size_t> list_fitted_rows(const CoresetSample& sample);
+// Returns those rows, with weights that stand for the whole sample.
+WeightedRows remove_validation_rows(const CoresetSample& sample);
 
 // Takes the rows that are not certain to be a negligible share of all rows.
 ValidatedCost sum_coreset_costs(const CoresetSample& sample, const Assignment& assignment);

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "algorithm/solver/test_job.h"
+#include "algorithm/refinement/test_job.h"
 #include "algorithm/solver/test_population.h"
 
 namespace coreset {
@@ -31,14 +31,15 @@ TEST(CostComparisonTest, RivalNeedsTheMarginAndTwoStandardErrorsUnlessItGainsMuc
 
 TEST(CostComparisonTest, RemovingValidationRowsKeepsEveryOtherRowWithItsWeight) {
   using enum RowRole;
-  CoresetSample sample{{Matrix(5, 1), {1, 2, 7, 4, 5}}, {kValidation, kCertain, kTraining, kValidation, kValidation}};
-  for (std::size_t row = 0; row < 5; ++row) sample.rows.points.get_row(row)[0] = static_cast<float>(row);
+  const Matrix points({std::array{0.F, 1.F, 2.F, 3.F, 4.F}.data(), 5, 1});
 
-  const WeightedPoints rows = remove_validation_rows(std::move(sample));
+  const WeightedRows rows =
+      remove_validation_rows({{points, {1, 2, 7, 4, 5}}, {kValidation, kCertain, kTraining, kValidation, kValidation}});
 
   ASSERT_EQ(rows.points.get_row_count(), 2);
-  for (const std::size_t row : {0, 1}) EXPECT_DOUBLE_EQ(rows.weights[row], rows.points.get_row(row)[0] == 1 ? 2 : 8);
-  EXPECT_EQ(rows.points.get_row(0)[0] + rows.points.get_row(1)[0], 3);
+  EXPECT_EQ(rows.points.get_view().gather_rows(std::array{1, 0}), Matrix(points.get_view().slice_rows(1, 2)));
+  EXPECT_DOUBLE_EQ(rows.weights[1], 2);
+  EXPECT_DOUBLE_EQ(rows.weights[0], 8);
 }
 
 TEST(CostComparisonTest, ValidatedCostOfAJobMatchesItsCostOnOtherRows) {

@@ -9,8 +9,28 @@
 // that either has changed takes far fewer rows than finding the centers that gain from it.
 namespace coreset {
 
-// Parallel. Equal rows count for the same half of every profile.
-proto::CostProfile measure_cost_profile(WeightedView rows, MatrixView centers);
+// Pairing only the columns in one range of this size keeps time and bytes linear in the dimension.
+inline constexpr std::size_t kMaxProfileColumnCount = 512;
+
+// `assignment` has the rows' nearest `centers`. The rows whose label is kNoCenter instead have one share together, and
+// no covariance. The covariance pairs only columns in one range of `column_count`, which
+// divides kMaxProfileColumnCount. Equal rows count for the same half of every profile. Parallel.
+proto::CostProfile measure_cost_profile(WeightedView rows, const Assignment& assignment, MatrixView centers,
+                                        std::size_t column_count = kMaxProfileColumnCount);
+
+// The squared change of the residuals' covariance over its squared norm, as a mean over disjoint groups of rows.
+class CovarianceChange {
+ public:
+  // The group has `cost_share` of the cost. Throws kInvalidArgument if its profiles' shapes differ.
+  CovarianceChange& add_group(const proto::CostProfile& before, const proto::CostProfile& after, double cost_share);
+
+  // Returns whether it exceeds `min_change` and the sampling noise.
+  [[nodiscard]] bool is_significant(double min_change) const;
+
+ private:
+  double change_ = 0;
+  double variance_ = 0;
+};
 
 // Returns whether two profiles under the same centers differ by more than sampling noise, and enough to matter. Throws
 // kInvalidArgument if their shapes differ.

@@ -9,10 +9,13 @@ namespace {
 
 constexpr std::size_t kRowCount = 20'000;
 
+proto::CostProfile measure_profile(const WeightedPoints& rows, MatrixView centers) {
+  return measure_cost_profile(rows, find_nearest_centers(rows.points, centers), centers);
+}
+
 bool has_changed(const TestPopulation& before, const WeightedPoints& rows) {
   const Matrix centers = convert_matrix<float>(solve_by_lloyd(before.draw_rows(5000, 1), 16).get_view());
-  return has_profile_changed(measure_cost_profile(before.draw_rows(kRowCount, 2), centers),
-                             measure_cost_profile(rows, centers));
+  return has_profile_changed(measure_profile(before.draw_rows(kRowCount, 2), centers), measure_profile(rows, centers));
 }
 
 TEST(CostProfileTest, OtherRowsOfTheSameDistributionAreNoChange) {
@@ -42,8 +45,8 @@ TEST(CostProfileTest, ProfilesOfOtherCentersAreRefused) {
   const WeightedPoints rows = TestPopulation(1, 4, 0, 0, 0, 1).draw_rows(100, 1);
   const MatrixView points = rows.points;
 
-  EXPECT_THROW(has_profile_changed(measure_cost_profile(rows, points.slice_rows(0, 2)),
-                                   measure_cost_profile(rows, points.slice_rows(0, 3))),
+  EXPECT_THROW(has_profile_changed(measure_profile(rows, points.slice_rows(0, 2)),
+                                   measure_profile(rows, points.slice_rows(0, 3))),
                Error);
 }
 

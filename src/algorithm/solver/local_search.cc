@@ -39,7 +39,8 @@ constexpr double kMaxRepelledShare = 0.02;
 
 LocalSearch::LocalSearch(WeightedView rows, Solution start, RandomStream random, bool is_cosine)
     : is_cosine_(is_cosine),
-      clustering_(rows, is_cosine, kSearchedCentersPerRow),
+      clustering_(rows, is_cosine, kSearchedCentersPerRow,
+                  choose_search_accuracy(start.clusters.means.get_row_count(), rows.points.dimension)),
       random_(random),
       centers_(std::move(start.clusters.means)),
       best_{.iteration_count = start.iteration_count, .relocation_count = start.relocation_count} {
@@ -75,10 +76,11 @@ LocalSearch& LocalSearch::repeat_perturbation(std::size_t round_count) {
   const double sampling_error =
       static_cast<double>(centers_.get_row_count()) / static_cast<double>(clustering_.get_rows().weights.size());
   const double min_gain = std::max(kMinPerturbationGain, kMinSamplingErrorShare * sampling_error);
+  // Annealing may have ended above the best cost, and the first repetition starts from there.
+  double previous_cost = clustering_.get_cost();
   for (std::size_t repetition = 0; repetition < kMaxRoundCount; ++repetition) {
-    const double previous_cost = best_.cost;
     perturb_centers(round_count);
-    if (best_.cost >= previous_cost * (1 - min_gain)) break;
+    if (best_.cost >= std::exchange(previous_cost, best_.cost) * (1 - min_gain)) break;
   }
   return *this;
 }
@@ -111,7 +113,8 @@ LocalSearch& LocalSearch::move_boundaries() {
 
 bool LocalSearch::run_round(double loss_factor) {
   std::vector<RelocationEstimate> estimates = estimate_relocations(clustering_, random_.draw_bits());
-  const std::size_t relocation_count = apply_relocations(estimates, {.loss_factor = loss_factor}, centers_).size();
+  const std::size_t relocation_count =
+      apply_relocations(clustering_, estimates, {.loss_factor = loss_factor}, centers_).size();
   best_.relocation_count += relocation_count;
   const double max_gain = std::ranges::max_element(estimates, {}, &RelocationEstimate::split_gain)->split_gain;
   run_parallel(centers_.get_row_count(), [&](std::size_t cluster) {

@@ -27,10 +27,10 @@ Float64Matrix solve_warm(WeightedPoints rows, Float64Matrix initial_centers, con
   for (std::size_t center = 0; options.is_cosine && center < initial_centers.get_row_count(); ++center)
     normalize_center(initial_centers.get_row(center));
   Solution cold = solve_kmeans(rows, options);
-  std::optional<WarmSolution> warm = try_warm_start(rows, rows, initial_centers, options);
+  std::optional<WarmSolution> warm = try_warm_start({rows}, {rows}, initial_centers, options);
   if (!warm) return std::move(cold.clusters.means);
   std::vector<RowRole> roles(rows.weights.size(), RowRole::kCertain);
-  const CoresetSample sample{std::move(rows), std::move(roles)};
+  const CoresetSample sample{{std::move(rows.points), std::move(rows.weights)}, std::move(roles)};
   Float64Matrix centers = std::move(warm->solution.clusters.means);
   // Centers that all move to their means keep more labels than the cold ones.
   for (const Mobility mobility : {warm->mobility, Mobility::kAll}) {
@@ -55,14 +55,14 @@ Float64Matrix solve_rows(WeightedPoints rows, const RowSolverOptions& options) {
       "values",
       initial_centers.row_count, initial_centers.dimension, k, rows.points.get_dimension());
   // Scaling can round distinct rows to equal ones, so they are counted before and after it.
-  if (const Matrix distinct_rows = list_distinct_rows(rows.points, k + 1); distinct_rows.get_row_count() <= k)
-    return convert_matrix<double>(distinct_rows.get_view());
+  if (count_distinct_rows(rows.points, k + 1) <= k)
+    return convert_matrix<double>(list_distinct_rows(rows.points, k).get_view());
   const float max_magnitude = find_max_magnitude(rows.points);
   const double scale = compute_value_scale(max_magnitude);
   run_parallel_blocks(rows.weights.size(), kBlockRowCount, [&](std::size_t begin, std::size_t end) {
     scale_values(rows.points.get_mutable_view().slice_rows(begin, end - begin), scale);
   });
-  if (list_distinct_rows(rows.points, k + 1).get_row_count() <= k) throw_underflow_error(max_magnitude, k);
+  if (count_distinct_rows(rows.points, k + 1) <= k) throw_underflow_error(max_magnitude, k);
 
   const SolverOptions solver_options{k, options.seed, max_magnitude, options.is_cosine};
   Float64Matrix centers = initial_centers.row_count == 0

@@ -3,9 +3,10 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
+#include <functional>
 #include <limits>
 #include <numeric>
-#include <unordered_set>
+#include <unordered_map>
 #include <utility>
 #include <vector>
 
@@ -55,42 +56,50 @@ constexpr std::size_t kMaxSummaryStartCount = 64;
 // Keeps the time of those starts proportional to the row count.
 constexpr std::size_t kRowsPerSummaryCenter = 24;
 
-// Collects rows without duplicates. 0 and -0 are equal.
+// Returns the indexes of the first distinct rows, at most `max_row_count`. 0 and -0 are equal.
 template <typename T>
-class DistinctRows {
- public:
-  [[nodiscard]] std::size_t get_row_count() const { return rows_.size(); }
-
-  DistinctRows& add_rows(BasicMatrixView<const T> points, std::size_t max_row_count) {
-    for (std::size_t row = 0; row < points.row_count && rows_.size() < max_row_count; ++row) {
-      if (set_.insert(points.get_row(row)).second) rows_.push_back(points.get_row(row));
-    }
-    return *this;
+std::vector<std::size_t> find_distinct_rows(std::size_t row_count, std::size_t dimension, std::size_t max_row_count,
+                                            const auto& copy_row) {
+  std::vector<T> values(dimension);
+  std::vector<T> other_values(dimension);
+  std::unordered_multimap<std::uint64_t, std::size_t> rows_by_checksum;
+  std::vector<std::size_t> distinct_rows;
+  for (std::size_t row = 0; row < row_count && distinct_rows.size() < max_row_count; ++row) {
+    copy_row(row, std::span(values));
+    for (T& value : values) value += T{0};
+    const std::uint64_t checksum = compute_checksum(values);
+    const auto [first, last] = rows_by_checksum.equal_range(checksum);
+    if (std::any_of(first, last, [&](const auto& entry) {
+          copy_row(entry.second, std::span(other_values));
+          return values == other_values;
+        }))
+      continue;
+    rows_by_checksum.emplace(checksum, row);
+    distinct_rows.push_back(row);
   }
+  return distinct_rows;
+}
 
-  [[nodiscard]] BasicMatrix<T> copy_rows(std::size_t dimension) const {
-    BasicMatrix<T> result(rows_.size(), dimension);
-    for (std::size_t row = 0; row < rows_.size(); ++row) std::ranges::copy(rows_[row], result.get_row(row).begin());
-    return result;
-  }
+std::vector<std::size_t> find_distinct_rows(RowView points, std::size_t max_row_count) {
+  return find_distinct_rows<float>(points.row_count, points.dimension, max_row_count,
+                                   std::bind_front(&RowView::copy_row, points));
+}
 
- private:
-  using Row = std::span<const T>;
-  struct RowHash {
-    std::size_t operator()(Row row) const {
-      normalized.resize(row.size());
-      std::ranges::transform(row, normalized.begin(), [](T value) { return value + T{0}; });
-      return compute_checksum(normalized);
-    }
-    mutable std::vector<T> normalized;
-  };
-  struct RowEqual {
-    bool operator()(Row first, Row second) const { return std::ranges::equal(first, second); }
-  };
+std::vector<std::size_t> find_distinct_centers(Float64MatrixView centers, std::size_t max_center_count) {
+  return find_distinct_rows<double>(centers.row_count, centers.dimension, max_center_count,
+                                    [&](std::size_t center, std::span<double> output) {
+                                      std::ranges::copy(centers.get_row(center), output.begin());
+                                    });
+}
 
-  std::unordered_set<Row, RowHash, RowEqual> set_;
-  std::vector<Row> rows_;
-};
+// Replaces the centers that equal an earlier one with distinct rows.
+Float64Matrix replace_duplicate_centers(Float64Matrix centers, RowView points) {
+  const std::size_t k = centers.get_row_count();
+  const Matrix rows = list_distinct_rows(points, k);
+  centers.resize_rows(2 * k);
+  std::ranges::copy(rows.get_view().get_values(), centers.get_row(k).data());
+  return gather_rows<double>(centers, find_distinct_centers(centers, k));
+}
 
 std::vector<double> scale_weights(std::span<const double> weights, double scale) {
   std::vector<double> scaled(weights.size());
@@ -120,21 +129,24 @@ void check_problem(WeightedView rows, std::size_t k) {
 }
 
 // Samples about `row_count` rows: a third equally, a third by weight, and a third by cost around a typical row.
-WeightedPoints draw_sample(WeightedView rows, std::size_t row_count, RandomStream random) {
+WeightedSubset draw_sample(WeightedView rows, std::size_t row_count, RandomStream random) {
   const auto [points, weights] = rows;
   std::vector<float> origin(points.dimension);
+  Matrix origin_buffer = points.make_buffer();
   for (std::size_t index = 0; index < 64; ++index) {
-    std::ranges::transform(origin, points.get_row(index * points.row_count / 64), origin.begin(),
+    std::ranges::transform(origin, points.read_row(index * points.row_count / 64, origin_buffer), origin.begin(),
                            [](float sum, float value) { return sum + value / 64; });
   }
   Buffer<float> costs(points.row_count);
   run_parallel_blocks(points.row_count, 4096, [&](std::size_t begin, std::size_t end) {
-    for (std::size_t row = begin; row < end; ++row) costs[row] = compute_squared_distance(points.get_row(row), origin);
+    Matrix buffer = points.make_buffer();
+    for (std::size_t row = begin; row < end; ++row)
+      costs[row] = compute_squared_distance(points.read_row(row, buffer), origin);
   });
   const double total_weight = sum_values(weights);
   const double total_cost = std::inner_product(weights.begin(), weights.end(), costs.begin(), 0.0);
   std::vector<std::size_t> row_indexes;
-  WeightedPoints sample;
+  WeightedSubset sample;
   for (std::size_t row = 0; row < points.row_count; ++row) {
     const double share = 1 / static_cast<double>(points.row_count) + weights[row] / total_weight +
                          (total_cost > 0 ? weights[row] * costs[row] / total_cost : 0);
@@ -143,7 +155,7 @@ WeightedPoints draw_sample(WeightedView rows, std::size_t row_count, RandomStrea
     row_indexes.push_back(row);
     sample.weights.push_back(weights[row] / probability);
   }
-  sample.points = gather_rows(points, row_indexes);
+  sample.points = {points, row_indexes};
   return sample;
 }
 
@@ -169,7 +181,7 @@ Solution choose_better(Solution first, Solution second) { return std::move(secon
 
 // Returns whether growth finds better centers than seeding on a small instance of the problem.
 bool has_hierarchy(WeightedView rows, bool is_cosine, RandomStream random) {
-  const WeightedPoints sample = draw_sample(rows, count_search_rows(kTrialK), {random.draw_bits()});
+  const WeightedSubset sample = draw_sample(rows, count_search_rows(kTrialK), {random.draw_bits()});
   std::array<double, 2> costs{};
   run_parallel(costs.size(), [&](std::size_t index) {
     const bool is_grown = index == 0;
@@ -185,24 +197,35 @@ bool has_hierarchy(WeightedView rows, bool is_cosine, RandomStream random) {
   return costs[0] < (1 - kMinGrowthGain) * costs[1];
 }
 
+Solution finish_search(LocalSearch& search) {
+  return search.repeat_perturbation(kPerturbationRoundCount)
+      .run_iterations(kFinalIterationCount)
+      .move_boundaries()
+      .get_solution();
+}
+
 // Where clusters are unseparated, also tries grown centers and anneals the better solution.
 Solution search_from_seeds(WeightedView rows, std::size_t k, bool is_cosine, bool may_anneal, RandomStream random) {
-  Solution seeds = seed_solution(rows, k, /*trial_count=*/2, random);
-  LocalSearch search(rows, std::move(seeds), random, is_cosine);
-  search.relocate_centers();
-  const auto finish_search = [](LocalSearch& last_search) {
-    return last_search.repeat_perturbation(kPerturbationRoundCount)
-        .run_iterations(kFinalIterationCount)
-        .move_boundaries()
-        .get_solution();
-  };
-  if (!may_anneal || k == 1 || has_separated_clusters(search.get_clustering())) return finish_search(search);
-  if (k > kMaxUnconditionalGrowthK && !has_hierarchy(rows, is_cosine, random))
-    return finish_search(search.anneal_centers(kAnnealingIterationCount));
+  Solution best = seed_solution(rows, k, /*trial_count=*/2, random);
+  {
+    LocalSearch search(rows, std::move(best), random, is_cosine);
+    search.relocate_centers();
+    if (!may_anneal || k == 1 || has_separated_clusters(search.get_clustering())) return finish_search(search);
+    best = search.get_solution();
+    bool should_grow = k <= kMaxUnconditionalGrowthK;
+    // A trial is too small to occupy many threads. With outliers, up to a quarter of them succeed by chance.
+    run_parallel(should_grow ? 0 : 2, [&](std::size_t task) {
+      if (task == 0) search.anneal_centers(kAnnealingIterationCount);
+      if (task == 1)
+        should_grow = has_hierarchy(rows, is_cosine, random) &&
+                      has_hierarchy(rows, is_cosine, {RandomStream(random).draw_bits(), 1});
+    });
+    if (!should_grow) return finish_search(search);
+  }
   Solution grown = grow_centers(rows, k, is_cosine, random);
   grown = LocalSearch(rows, std::move(grown), random, is_cosine).relocate_centers().get_solution();
-  return finish_search(LocalSearch(rows, choose_better(search.get_solution(), std::move(grown)), random, is_cosine)
-                           .anneal_centers(kAnnealingIterationCount));
+  LocalSearch search(rows, choose_better(std::move(best), std::move(grown)), random, is_cosine);
+  return finish_search(search.anneal_centers(kAnnealingIterationCount));
 }
 
 Solution search_from_summary(WeightedView rows, std::size_t k, bool is_cosine, RandomStream random) {
@@ -259,9 +282,10 @@ void check_underflow(WeightedView rows, const Solution& solution, const SolverOp
   if (options.max_magnitude == 0 || solution.cost >= min_cost * sum_values(rows.weights)) return;
   const Assignment assignment = find_nearest_centers(rows.points, solution.clusters.means);
   double underflow_weight = 0;
+  Matrix buffer = rows.points.make_buffer();
   for (std::size_t row = 0; row < rows.weights.size(); ++row) {
     if (assignment.costs[row] < min_cost &&
-        !std::ranges::equal(rows.points.get_row(row), solution.clusters.means.get_row(assignment.labels[row])))
+        !std::ranges::equal(rows.points.read_row(row, buffer), solution.clusters.means.get_row(assignment.labels[row])))
       underflow_weight += rows.weights[row];
   }
   if (solution.cost < min_cost * underflow_weight) throw_underflow_error(options.max_magnitude, options.k);
@@ -269,8 +293,12 @@ void check_underflow(WeightedView rows, const Solution& solution, const SolverOp
 
 }  // namespace
 
-Matrix list_distinct_rows(MatrixView points, std::size_t max_row_count) {
-  return DistinctRows<float>().add_rows(points, max_row_count).copy_rows(points.dimension);
+Matrix list_distinct_rows(RowView points, std::size_t max_row_count) {
+  return points.gather_rows(find_distinct_rows(points, max_row_count));
+}
+
+std::size_t count_distinct_rows(RowView points, std::size_t max_row_count) {
+  return find_distinct_rows(points, max_row_count).size();
 }
 
 std::size_t count_search_rows(std::size_t k) {
@@ -285,10 +313,8 @@ std::size_t estimate_search_work(std::size_t row_count, std::size_t dimension, s
 Solution solve_kmeans(WeightedView rows, const SolverOptions& options, Solution start) {
   const std::size_t k = options.k;
   check_problem(rows, k);
-  Float64Matrix distinct_rows =
-      convert_matrix<double>(list_distinct_rows(rows.points, std::min(k, rows.weights.size()) + 1).get_view());
-  if (distinct_rows.get_row_count() <= k) {
-    replace_centers(rows, std::move(distinct_rows), start);
+  if (count_distinct_rows(rows.points, std::min(k, rows.weights.size()) + 1) <= k) {
+    replace_centers(rows, convert_matrix<double>(list_distinct_rows(rows.points, k).get_view()), start);
     return start;
   }
 
@@ -303,12 +329,7 @@ Solution solve_kmeans(WeightedView rows, const SolverOptions& options, Solution 
     solution = choose_better(std::move(solution), search_from_summary(rows, k, options.is_cosine, {options.seed}));
   // Centers coincide only if float32 cannot resolve the distances between distinct rows.
   if (!are_centers_distinct(solution.clusters.means)) {
-    replace_centers(rows,
-                    DistinctRows<double>()
-                        .add_rows(solution.clusters.means, k)
-                        .add_rows(distinct_rows, k)
-                        .copy_rows(rows.points.dimension),
-                    solution);
+    replace_centers(rows, replace_duplicate_centers(std::move(solution.clusters.means), rows.points), solution);
   }
   check_underflow(rows, solution, options);
   solution.clusters.weights = scale_weights(solution.clusters.weights, 1 / scale);
@@ -324,7 +345,7 @@ Float64Matrix resize_centers(Float64MatrixView centers, std::size_t k) {
 }
 
 bool are_centers_distinct(Float64MatrixView centers) {
-  return DistinctRows<double>().add_rows(centers, centers.row_count).get_row_count() == centers.row_count;
+  return find_distinct_centers(centers, centers.row_count).size() == centers.row_count;
 }
 
 }  // namespace coreset

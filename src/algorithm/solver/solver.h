@@ -6,7 +6,7 @@
 #include "algorithm/solver/local_search.h"
 #include "base/matrix.h"
 
-// Weighted k-means on rows in memory, which are scaled by compute_value_scale() and have positive finite weights. Runs
+// Weighted k-means on rows that are scaled by compute_value_scale() and have positive finite weights. Runs
 // on the compute threads, and no result depends on their number or on the instruction set.
 namespace coreset {
 
@@ -20,7 +20,8 @@ struct SolverOptions {
 };
 
 // Returns the first distinct rows of `points`, at most `max_row_count`. 0 and -0 are equal.
-Matrix list_distinct_rows(MatrixView points, std::size_t max_row_count);
+Matrix list_distinct_rows(RowView points, std::size_t max_row_count);
+std::size_t count_distinct_rows(RowView points, std::size_t max_row_count);
 
 // Returns the number of rows on which a search from scratch runs. More rows only refine its solution.
 std::size_t count_search_rows(std::size_t k);

@@ -34,6 +34,13 @@ void add_multiple(std::span<const float> values, double factor, std::span<float>
     sums[column] = std::fma(rounded_factor, values[column], sums[column]);
 }
 
+void write_split_mean(const Clustering& clustering, std::size_t cluster, const RelocationEstimate& estimate,
+                      std::size_t part, std::span<double> output) {
+  std::ranges::transform(
+      clustering.get_clusters().means.get_row(cluster), estimate.split_direction, output.begin(),
+      [factor = estimate.split_factors[part]](double mean, float direction) { return mean + factor * direction; });
+}
+
 // The rows of one non-empty cluster, relative to its mean.
 class ClusterAnalysis {
  public:
@@ -52,16 +59,18 @@ class ClusterAnalysis {
     for (const std::size_t row : clustering.get_members(cluster))
       members_.push_back({.row = row, .weight = rows.weights[row] / weight_});
     if (members_.size() > kMaxMemberCount) sample_members(tracker.get_assignment().costs);
+    rows.points.request_rows(members_ | std::views::transform(&Member::row));
     for (Member& member : members_) member.second_center = tracker.get_second_center(member.row);
 
     const std::vector<float> origin(mean_.begin(), mean_.end());
     std::vector<float> offset(mean_.size());
     std::ranges::transform(mean_, origin, offset.begin(), std::minus());
     residuals_ = Matrix(members_.size(), mean_.size());
+    Matrix buffer = rows.points.make_buffer();
     for (std::size_t index = 0; index < members_.size(); ++index) {
-      prefetch_values(rows.points.get_row(members_[std::min(index + kPrefetchRowCount, members_.size() - 1)].row));
+      rows.points.prefetch_row(members_ | std::views::transform(&Member::row), index + kPrefetchRowCount);
       Member& member = members_[index];
-      const std::span<const float> values = rows.points.get_row(member.row);
+      const std::span<const float> values = rows.points.read_row(member.row, buffer);
       const std::span<float> residual = residuals_.get_row(index);
       for (std::size_t column = 0; column < values.size(); ++column)
         residual[column] = (values[column] - origin[column]) - offset[column];
@@ -204,14 +213,9 @@ class ClusterAnalysis {
   }
 
   void store_split(const Cut& cut, RelocationEstimate& estimate) const {
-    if (estimate.split_gain == 0) estimate.split_centers = Float64Matrix(2, mean_.size());
     estimate.split_gain = cut.gain;
-    const std::span<double> outer_mean = estimate.split_centers.get_row(cut.ratio > 1 ? 0 : 1);
-    const std::span<double> inner_mean = estimate.split_centers.get_row(cut.ratio > 1 ? 1 : 0);
-    for (std::size_t column = 0; column < mean_.size(); ++column) {
-      outer_mean[column] = mean_[column] + direction_[column];
-      inner_mean[column] = mean_[column] - cut.ratio * direction_[column];
-    }
+    estimate.split_factors = cut.ratio > 1 ? std::array{1.0, -cut.ratio} : std::array{-cut.ratio, 1.0};
+    estimate.split_direction.assign(direction_.begin(), direction_.end());
   }
 
   const Clustering& clustering_;
@@ -227,15 +231,21 @@ class ClusterAnalysis {
   Buffer<float> direction_;
 };
 
+// Returns clusters near a non-empty `cluster`: the alternatives of its most central row.
+const Alternatives& list_partners(const Clustering& clustering, std::size_t cluster) {
+  const NearestCenterTracker& tracker = clustering.get_tracker();
+  return tracker.get_alternatives(std::ranges::min(
+      clustering.get_members(cluster), {}, [&](std::size_t row) { return tracker.get_assignment().costs[row]; }));
+}
+
 // A row's second center is often that of a heavy, wide cluster, which cannot move toward it. Merging with a light
 // cluster that is farther away can then cost less.
-void estimate_merge(const Clustering& clustering, std::size_t cluster, const Alternatives& partners,
-                    RelocationEstimate& estimate) {
+void estimate_merge(const Clustering& clustering, std::size_t cluster, RelocationEstimate& estimate) {
   const Float64Moments& clusters = clustering.get_clusters();
   const std::span<const double> mean = clusters.means.get_row(cluster);
   // Where all rows have the same second center, the two losses differ only by rounding.
   double max_loss = 0.99 * estimate.removal_loss;
-  for (const std::uint32_t partner : partners) {
+  for (const std::uint32_t partner : list_partners(clustering, cluster)) {
     if (partner == cluster || partner == kNoCenter || clusters.weights[partner] == 0) continue;
     const std::span<const double> partner_mean = clusters.means.get_row(partner);
     const double weight = clusters.weights[cluster] + clusters.weights[partner];
@@ -254,16 +264,6 @@ void estimate_merge(const Clustering& clustering, std::size_t cluster, const Alt
   }
 }
 
-// Returns the other clusters whose means are nearest to each cluster's.
-std::vector<Alternatives> list_partners(const Clustering& clustering) {
-  const CenterSet means(clustering.get_clusters().means);
-  std::vector<Alternatives> partners(means.get_count());
-  CenterIndex(means, SearchAccuracy::kApproximate, {.row_count = partners.size()})
-      .search_rows({means.get_origins()},
-                   [&](std::size_t cluster, const NearCenters& near) { partners[cluster] = near.alternatives; });
-  return partners;
-}
-
 // Returns, per cluster, the rows of other clusters that have it as their second center.
 ClusterRows list_neighbor_rows(const Clustering& clustering) {
   const std::size_t k = clustering.get_cluster_count();
@@ -273,41 +273,49 @@ ClusterRows list_neighbor_rows(const Clustering& clustering) {
           }};
 }
 
-// Returns what `neighbor_rows` gain from the lighter part of a split of `cluster`. A tight group between two centers
-// may be divided between their clusters, each of which then sees only its share of the gain.
-double measure_neighbor_gain(const Clustering& clustering, std::size_t cluster, const RelocationEstimate& split,
+// Returns what `neighbor_rows` gain from the lighter part of a split, at `center_set`. A tight group between two
+// centers may be divided between their clusters, each of which then sees only its share of the gain.
+double measure_neighbor_gain(const Clustering& clustering, const CenterSet& center_set,
                              std::span<const std::size_t> neighbor_rows) {
-  Float64Matrix center(split.split_centers.get_view().slice_rows(1, 1));
-  clustering.round_cluster_center(cluster, center.get_row(0));
-  const CenterSet center_set(center);
   const auto [points, weights] = clustering.get_rows();
   const Buffer<float>& costs = clustering.get_tracker().get_assignment().costs;
   double gain = 0;
+  points.request_rows(neighbor_rows);
+  Matrix buffer = points.make_buffer();
   for (std::size_t index = 0; index < neighbor_rows.size(); ++index) {
-    prefetch_values(points.get_row(neighbor_rows[std::min(index + kPrefetchRowCount, neighbor_rows.size() - 1)]));
+    points.prefetch_row(neighbor_rows, index + kPrefetchRowCount);
     const std::size_t row = neighbor_rows[index];
-    gain += weights[row] * std::max(0.0F, costs[row] - center_set.compute_cost(points.get_row(row), 0));
+    gain += weights[row] * std::max(0.0F, costs[row] - center_set.compute_cost(points.read_row(row, buffer), 0));
   }
   return gain;
 }
 
+// A split that another clustering has found.
+struct Proposal {
+  const Clustering& clustering;
+  const RelocationEstimate& estimate;
+};
+
 // If `proposal` is not null, measures its split instead of searching for one.
-RelocationEstimate estimate_relocation(const Clustering& clustering, std::size_t cluster, const Alternatives& partners,
-                                       const ClusterRows& neighbors, std::uint64_t seed,
-                                       const RelocationEstimate* proposal = nullptr) {
+RelocationEstimate estimate_relocation(const Clustering& clustering, std::size_t cluster, const ClusterRows& neighbors,
+                                       std::uint64_t seed, const Proposal* proposal = nullptr) {
   RelocationEstimate estimate;
   if (clustering.get_cluster_count() == 1 || clustering.get_clusters().weights[cluster] == 0) return estimate;
   ClusterAnalysis analysis(clustering, cluster, {seed, cluster});
   analysis.estimate_removal(estimate);
-  estimate_merge(clustering, cluster, partners, estimate);
+  estimate_merge(clustering, cluster, estimate);
   if (proposal == nullptr) {
     analysis.estimate_split(estimate);
-  } else if (proposal->split_gain > 0) {
-    estimate.split_gain = analysis.measure_split(proposal->split_centers);
+  } else if (proposal->estimate.split_gain > 0) {
+    Float64Matrix centers(2, clustering.get_rows().points.dimension);
+    for (const std::size_t part : {0, 1})
+      write_split_mean(proposal->clustering, cluster, proposal->estimate, part, centers.get_row(part));
+    estimate.split_gain = analysis.measure_split(centers);
   }
-  const RelocationEstimate& split = proposal == nullptr ? estimate : *proposal;
-  if (estimate.split_gain > 0)
-    estimate.split_gain += measure_neighbor_gain(clustering, cluster, split, neighbors.get_items(cluster));
+  if (estimate.split_gain <= 0) return estimate;
+  const Proposal split = proposal == nullptr ? Proposal{clustering, estimate} : *proposal;
+  estimate.split_gain += measure_neighbor_gain(clustering, make_split_center(split.clustering, cluster, split.estimate),
+                                               neighbors.get_items(cluster));
   return estimate;
 }
 
@@ -322,12 +330,18 @@ std::vector<std::uint32_t> sort_clusters(std::span<const RelocationEstimate> est
 
 }  // namespace
 
+CenterSet make_split_center(const Clustering& clustering, std::size_t cluster, const RelocationEstimate& estimate) {
+  Float64Matrix center(1, estimate.split_direction.size());
+  write_split_mean(clustering, cluster, estimate, 1, center.get_row(0));
+  clustering.round_cluster_center(cluster, center.get_row(0));
+  return center;
+}
+
 std::vector<RelocationEstimate> estimate_relocations(const Clustering& clustering, std::uint64_t seed) {
   std::vector<RelocationEstimate> estimates(clustering.get_cluster_count());
-  const std::vector<Alternatives> partners = list_partners(clustering);
   const ClusterRows neighbors = list_neighbor_rows(clustering);
   run_parallel(estimates.size(), [&](std::size_t cluster) {
-    estimates[cluster] = estimate_relocation(clustering, cluster, partners[cluster], neighbors, seed);
+    estimates[cluster] = estimate_relocation(clustering, cluster, neighbors, seed);
   });
   return estimates;
 }
@@ -337,15 +351,14 @@ void update_confirmed_estimates(const Clustering& training, const Clustering& he
   const auto has_changed = [&](std::size_t cluster) {
     return cluster == kNoCenter || training.has_changed(cluster) || held_out.has_changed(cluster);
   };
-  const std::vector<Alternatives> partners = list_partners(training);
   const ClusterRows training_neighbors = list_neighbor_rows(training);
   const ClusterRows held_out_neighbors = list_neighbor_rows(held_out);
   run_parallel(estimates.size(), [&](std::size_t cluster) {
     RelocationEstimate& estimate = estimates[cluster];
     if (!has_changed(cluster) && !has_changed(estimate.receiver)) return;
-    estimate = estimate_relocation(training, cluster, partners[cluster], training_neighbors, seed);
-    RelocationEstimate other =
-        estimate_relocation(held_out, cluster, partners[cluster], held_out_neighbors, seed, &estimate);
+    estimate = estimate_relocation(training, cluster, training_neighbors, seed);
+    const Proposal proposal{training, estimate};
+    RelocationEstimate other = estimate_relocation(held_out, cluster, held_out_neighbors, seed, &proposal);
     estimate.split_gain = std::min(estimate.split_gain, other.split_gain);
     if (other.receiver == kNoCenter || other.removal_loss < estimate.removal_loss) return;
     estimate.removal_loss = other.removal_loss;
@@ -354,7 +367,8 @@ void update_confirmed_estimates(const Clustering& training, const Clustering& he
   });
 }
 
-std::vector<std::uint32_t> apply_relocations(std::span<const RelocationEstimate> estimates, RelocationRule rule,
+std::vector<std::uint32_t> apply_relocations(const Clustering& clustering,
+                                             std::span<const RelocationEstimate> estimates, RelocationRule rule,
                                              Float64Matrix& centers) {
   // The estimates assume that nothing else changes, so a cluster has at most one role.
   enum class Role : std::uint8_t { kNone, kSplit, kRemoved, kReceiver };
@@ -362,10 +376,16 @@ std::vector<std::uint32_t> apply_relocations(std::span<const RelocationEstimate>
   const auto get_min_gain = [&](const RelocationEstimate& removal) {
     return removal.receiver == kNoCenter ? 0 : rule.loss_factor * removal.removal_loss + rule.min_gain;
   };
-  const auto splits = sort_clusters(estimates, [](const RelocationEstimate& entry) { return -entry.split_gain; });
+  std::vector<std::uint32_t> splits;
+  std::vector<std::uint32_t> removals;
+  run_parallel(2, [&](std::size_t task) {
+    if (task == 0) splits = sort_clusters(estimates, [](const RelocationEstimate& entry) { return -entry.split_gain; });
+    if (task == 1) removals = sort_clusters(estimates, get_min_gain);
+  });
+  std::vector<std::uint32_t> split_centers;
   std::vector<std::uint32_t> removed_centers;
   auto split = splits.begin();
-  for (const std::uint32_t removed : sort_clusters(estimates, get_min_gain)) {
+  for (const std::uint32_t removed : removals) {
     const std::uint32_t receiver = estimates[removed].receiver;
     const bool has_receiver = receiver != kNoCenter;
     if (roles[removed] != Role::kNone || (has_receiver && roles[receiver] == Role::kRemoved)) continue;
@@ -379,10 +399,14 @@ std::vector<std::uint32_t> apply_relocations(std::span<const RelocationEstimate>
     roles[removed] = Role::kRemoved;
     if (has_receiver) roles[receiver] = Role::kReceiver;
     roles[*split] = Role::kSplit;
-    std::ranges::copy(estimates[*split].split_centers.get_row(0), centers.get_row(*split).begin());
-    std::ranges::copy(estimates[*split].split_centers.get_row(1), centers.get_row(removed).begin());
+    split_centers.push_back(*split);
     removed_centers.push_back(removed);
   }
+  run_parallel(split_centers.size(), [&](std::size_t index) {
+    const std::uint32_t cluster = split_centers[index];
+    write_split_mean(clustering, cluster, estimates[cluster], 0, centers.get_row(cluster));
+    write_split_mean(clustering, cluster, estimates[cluster], 1, centers.get_row(removed_centers[index]));
+  });
   return removed_centers;
 }
 

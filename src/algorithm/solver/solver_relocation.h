@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <span>
@@ -15,8 +16,10 @@ namespace coreset {
 struct RelocationEstimate {
   // Includes the rows that the lighter part attracts from neighboring clusters.
   double split_gain = 0;
-  // The means of the two parts, the heavier first. Valid if split_gain is positive.
-  Float64Matrix split_centers;
+  // The means of the two parts, the heavier first, differ from the cluster's by these multiples of split_direction.
+  // Valid if split_gain is positive.
+  std::array<double, 2> split_factors{};
+  std::vector<float> split_direction;
   // The cost of moving each row to its second center, after those centers have moved to their new means.
   double removal_loss = 0;
   // The center that would receive most of the weight, or kNoCenter if the cluster is empty.
@@ -25,6 +28,9 @@ struct RelocationEstimate {
   // mean of the two clusters.
   std::vector<double> merged_mean;
 };
+
+// Returns the center of the lighter part of `cluster`, rounded as by round_cluster_center().
+CenterSet make_split_center(const Clustering& clustering, std::size_t cluster, const RelocationEstimate& estimate);
 
 // Returns one estimate per cluster. Parallel.
 std::vector<RelocationEstimate> estimate_relocations(const Clustering& clustering, std::uint64_t seed);
@@ -42,7 +48,8 @@ struct RelocationRule {
 };
 
 // Pairs the most profitable splits with the cheapest removals, and overwrites those centers. Returns the removed ones.
-std::vector<std::uint32_t> apply_relocations(std::span<const RelocationEstimate> estimates, RelocationRule rule,
+std::vector<std::uint32_t> apply_relocations(const Clustering& clustering,
+                                             std::span<const RelocationEstimate> estimates, RelocationRule rule,
                                              Float64Matrix& centers);
 
 }  // namespace coreset

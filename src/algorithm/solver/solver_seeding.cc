@@ -41,10 +41,11 @@ class GreedySeeding {
     assignment_.labels.assign(points_.row_count, 0);
     assignment_.costs.assign(points_.row_count, 1);
     center_rows_ = draw_rows(1);
+    const Matrix center = points_.gather_rows(center_rows_);
     run_parallel_blocks(points_.row_count, kBlockRowCount, [&](std::size_t begin, std::size_t end) {
-      for (std::size_t row = begin; row < end; ++row) {
-        assignment_.costs[row] = compute_squared_distance(points_.get_row(row), points_.get_row(center_rows_[0]));
-      }
+      Matrix buffer = points_.make_buffer();
+      for (std::size_t row = begin; row < end; ++row)
+        assignment_.costs[row] = compute_squared_distance(points_.read_row(row, buffer), center.get_row(0));
     });
   }
 
@@ -62,7 +63,7 @@ class GreedySeeding {
   }
 
   [[nodiscard]] Float64Matrix compute_means() const {
-    const Float64Matrix centers = convert_matrix<double>(gather_rows(points_, center_rows_).get_view());
+    const Float64Matrix centers = convert_matrix<double>(points_.gather_rows(center_rows_).get_view());
     return compute_cluster_moments(points_, weights_, assignment_, centers).means;
   }
 
@@ -103,7 +104,7 @@ class GreedySeeding {
 
   // Returns each candidate's improvements.
   [[nodiscard]] Groups<Improvement> find_improvements(std::span<const std::size_t> candidates) {
-    const CenterIndex index(gather_rows(points_, candidates), SearchAccuracy::kApproximate);
+    const CenterIndex index(points_.gather_rows(candidates), choose_search_accuracy(k_, points_.dimension));
     index.search_rows({.rows = points_}, [&](std::size_t row, const NearCenters& near_centers) {
       RowImprovements& found = improvements_[row];
       found.count = 0;
@@ -114,9 +115,9 @@ class GreedySeeding {
         return true;
       };
       if (!add_candidate(near_centers.label, near_centers.cost)) return;
+      const std::span<const float> values = points_.read_row(row);
       for (const std::uint32_t other : near_centers.alternatives) {
-        if (other == kNoCenter || !add_candidate(other, index.get_centers().compute_cost(points_.get_row(row), other)))
-          return;
+        if (other == kNoCenter || !add_candidate(other, index.get_centers().compute_cost(values, other))) return;
       }
     });
     return {candidates.size(), points_.row_count, kBlockRowCount,
@@ -168,7 +169,7 @@ class GreedySeeding {
     }
   }
 
-  MatrixView points_;
+  RowView points_;
   std::span<const double> weights_;
   std::size_t k_;
   RandomStream& random_;

@@ -1,6 +1,7 @@
 #include "algorithm/solver/solver_starts.h"
 
 #include <algorithm>
+#include <array>
 #include <numeric>
 #include <utility>
 #include <vector>
@@ -23,7 +24,7 @@ constexpr std::size_t kUpperLevelCenterCount = 16;
 constexpr double kSplitOffset = 0.01;
 
 // Splits the `split_count` most expensive clusters, each along the direction to a random one of `points`.
-Float64Matrix split_clusters(const Float64Moments& clusters, std::size_t split_count, MatrixView points,
+Float64Matrix split_clusters(const Float64Moments& clusters, std::size_t split_count, RowView points,
                              RandomStream& random) {
   const std::size_t cluster_count = clusters.costs.size();
   std::vector<std::size_t> order(cluster_count);
@@ -31,8 +32,9 @@ Float64Matrix split_clusters(const Float64Moments& clusters, std::size_t split_c
   std::ranges::stable_sort(order, std::greater(), [&](std::size_t cluster) { return clusters.costs[cluster]; });
   Float64Matrix centers = clusters.means;
   centers.resize_rows(cluster_count + split_count);
+  Matrix buffer = points.make_buffer();
   for (std::size_t split = 0; split < split_count; ++split) {
-    const std::span<const float> row = points.get_row(random.draw_index(points.row_count));
+    const std::span<const float> row = points.read_row(random.draw_index(points.row_count), buffer);
     const std::span<double> first = centers.get_row(order[split]);
     const std::span<double> second = centers.get_row(cluster_count + split);
     for (std::size_t column = 0; column < row.size(); ++column) {
@@ -45,12 +47,12 @@ Float64Matrix split_clusters(const Float64Moments& clusters, std::size_t split_c
 }
 
 // Returns at most `max_row_count` uniformly drawn rows in random order, with their weights unchanged.
-WeightedPoints shuffle_rows(WeightedView rows, std::size_t max_row_count, RandomStream& random) {
+WeightedSubset shuffle_rows(WeightedView rows, std::size_t max_row_count, RandomStream& random) {
   std::vector<std::size_t> order(rows.weights.size());
   std::ranges::iota(order, 0);
   random.shuffle(std::span(order));
   order.resize(std::min(order.size(), max_row_count));
-  WeightedPoints sample{.points = gather_rows(rows.points, order)};
+  WeightedSubset sample{.points = {rows.points, order}};
   for (const std::size_t row : order) sample.weights.push_back(rows.weights[row]);
   return sample;
 }
@@ -69,13 +71,13 @@ Solution search_summary(WeightedView rows, std::size_t start_count, const SolveF
 }
 
 Solution grow_centers(WeightedView rows, std::size_t k, bool is_cosine, RandomStream& random) {
-  const WeightedPoints sample = shuffle_rows(rows, kGrowthRowsPerCenter * k, random);
-  Solution solution{.clusters = {.means = convert_matrix<double>(sample.points.get_view().slice_rows(0, 1))}};
+  const WeightedSubset subset = shuffle_rows(rows, kGrowthRowsPerCenter * k, random);
+  const WeightedView sample = subset;
+  Solution solution{.clusters = {.means = convert_matrix<double>(sample.points.gather_rows(std::array{0}).get_view())}};
   while (true) {
     const std::size_t cluster_count = solution.clusters.means.get_row_count();
     const std::size_t row_count = std::min(sample.weights.size(), kGrowthRowsPerCenter * cluster_count);
-    const WeightedView prefix(sample.points.get_view().slice_rows(0, row_count),
-                              std::span(sample.weights).first(row_count));
+    const WeightedView prefix(sample.points.slice_rows(0, row_count), sample.weights.first(row_count));
     // Later steps cannot repair the upper levels of the hierarchy, whose steps have few rows.
     const std::size_t iteration_count = kGrowthIterationCount * (cluster_count < kUpperLevelCenterCount ? 3 : 1);
     solution =

@@ -32,29 +32,47 @@ double measure_distant_gain(const Clustering& clustering, std::size_t cluster, c
   std::vector<double> gains(weights.size() / kBlockRowCount + 1);
   run_parallel_blocks(weights.size(), kBlockRowCount, [&](std::size_t begin, std::size_t end) {
     double gain = 0;
+    Matrix buffer = points.make_buffer();
     for (std::size_t row = begin; row < end; ++row) {
       if (assignment.labels[row] != cluster && tracker.get_second_center(row) != cluster)
-        gain += weights[row] * std::max(0.0F, assignment.costs[row] - center.compute_cost(points.get_row(row), 0));
+        gain +=
+            weights[row] * std::max(0.0F, assignment.costs[row] - center.compute_cost(points.read_row(row, buffer), 0));
     }
     gains[begin / kBlockRowCount] = gain;
   });
   return sum_values(gains);
 }
 
+Clustering make_clustering(WeightedView rows, const SolverOptions& options) {
+  return Clustering(rows, options.is_cosine, NearestCenterTracker::kDefaultCentersPerRow,
+                    choose_search_accuracy(options.k, rows.points.dimension));
+}
+
+// Frees `search`.
+void start_clustering(Clustering& clustering, Float64MatrixView centers, std::optional<SearchResult>& search) {
+  search ? clustering.start_from_search(centers, *search) : clustering.update(centers);
+  search.reset();
+}
+
 class WarmSearch {
  public:
-  WarmSearch(WeightedView training, WeightedView held_out, Float64MatrixView centers, const SolverOptions& options)
+  WarmSearch(WarmSample training, WarmSample held_out, Float64MatrixView centers, const SolverOptions& options)
       : options_(options),
-        training_(training, options.is_cosine),
-        held_out_(held_out, options.is_cosine),
-        centers_(resize_centers(centers, options.k)) {}
+        training_(make_clustering(training.rows, options)),
+        held_out_(make_clustering(held_out.rows, options)),
+        centers_(resize_centers(centers, options.k)) {
+    start_clustering(training_, centers_, training.search);
+    start_clustering(held_out_, centers_, held_out.search);
+  }
 
   Solution find_solution() {
     Solution solution;
     double previous_cost = std::numeric_limits<double>::infinity();
     for (bool has_changed = true; has_changed;) {
-      training_.update(centers_);
-      held_out_.update(centers_);
+      if (solution.iteration_count > 0) {
+        training_.update(centers_);
+        held_out_.update(centers_);
+      }
       if (++solution.iteration_count == kMaxIterationCount) break;
       if (move_centers() > kMaxSettledGain * training_.get_cost()) {
         estimates_.clear();
@@ -142,9 +160,7 @@ class WarmSearch {
     const auto best = std::ranges::max_element(estimates, {}, &RelocationEstimate::split_gain);
     if (best->split_gain <= 0) return;
     const auto cluster = static_cast<std::size_t>(best - estimates.begin());
-    Float64Matrix center(best->split_centers.get_view().slice_rows(1, 1));
-    training_.round_cluster_center(cluster, center.get_row(0));
-    const CenterSet center_set(center);
+    const CenterSet center_set = make_split_center(training_, cluster, *best);
     best->split_gain += std::min(measure_distant_gain(training_, cluster, center_set),
                                  measure_distant_gain(held_out_, cluster, center_set));
   }
@@ -156,7 +172,7 @@ class WarmSearch {
     add_distant_gain(estimates);
     Float64Matrix means = centers_;
     const std::vector<std::uint32_t> removed_centers =
-        apply_relocations(estimates, {.min_gain = get_min_gain()}, means);
+        apply_relocations(training_, estimates, {.min_gain = get_min_gain()}, means);
     // A cluster that only loses an outlier, or gains one, keeps its center.
     const std::vector<double> gains = measure_gains(training_, means);
     for (std::size_t cluster = 0; cluster < options_.k; ++cluster) {
@@ -175,11 +191,11 @@ class WarmSearch {
 
 }  // namespace
 
-std::optional<WarmSolution> try_warm_start(WeightedView training, WeightedView held_out,
-                                           Float64MatrixView initial_centers, const SolverOptions& options) {
+std::optional<WarmSolution> try_warm_start(WarmSample training, WarmSample held_out, Float64MatrixView initial_centers,
+                                           const SolverOptions& options) {
   const std::size_t k = options.k;
-  if (held_out.weights.empty() || list_distinct_rows(training.points, k + 1).get_row_count() <= k) return std::nullopt;
-  Solution warm = WarmSearch(training, held_out, initial_centers, options).find_solution();
+  if (held_out.rows.weights.empty() || count_distinct_rows(training.rows.points, k + 1) <= k) return std::nullopt;
+  Solution warm = WarmSearch(std::move(training), std::move(held_out), initial_centers, options).find_solution();
   if (!are_centers_distinct(warm.clusters.means)) return std::nullopt;
   std::size_t changed_count = k;
   for (std::size_t center = 0; center < std::min(k, initial_centers.row_count); ++center)

@@ -13,11 +13,17 @@ struct WarmSolution {
   Mobility mobility = Mobility::kSignificant;
 };
 
+struct WarmSample {
+  WeightedView rows;
+  // Among resize_centers(initial_centers, k), if the rows have been searched already.
+  std::optional<SearchResult> search;
+};
+
 // Adapts `initial_centers` to new rows with as few changes as possible, so that rows keep their labels: a center moves
 // or is relocated only for a gain that both samples show. The others stay bit for bit.
 //
 // Returns nothing if the samples have too few distinct rows.
-std::optional<WarmSolution> try_warm_start(WeightedView training, WeightedView held_out,
-                                           Float64MatrixView initial_centers, const SolverOptions& options);
+std::optional<WarmSolution> try_warm_start(WarmSample training, WarmSample held_out, Float64MatrixView initial_centers,
+                                           const SolverOptions& options);
 
 }  // namespace coreset

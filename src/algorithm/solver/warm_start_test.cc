@@ -1,10 +1,11 @@
 #include <gtest/gtest.h>
 
 #include "algorithm/clusters/center_arithmetic.h"
+#include "algorithm/refinement/test_job.h"
 #include "algorithm/segments/segment_matching.h"
 #include "algorithm/solver/row_solver.h"
-#include "algorithm/solver/test_job.h"
 #include "algorithm/solver/test_population.h"
+#include "kernels/nearest/nearest_center.h"
 
 namespace coreset {
 namespace {
@@ -16,6 +17,19 @@ constexpr std::size_t kReservoirRowCount = 1400 * kCenterCount;
 constexpr std::size_t kCoresetRowCount = 600 * kCenterCount;
 
 TestPopulation make_embeddings(std::uint64_t seed) { return {2 * kCenterCount, kDimension, 0.33, 1, 0.4, seed}; }
+
+// Returns the share of the weight of `rows` whose nearest center has another index in `centers` than in `previous`.
+double measure_changed_share(const WeightedPoints& rows, Float64MatrixView previous, Float64MatrixView centers) {
+  const Buffer<std::uint32_t> before = find_nearest_centers(rows.points, previous).labels;
+  const Buffer<std::uint32_t> after = find_nearest_centers(rows.points, centers).labels;
+  double changed_weight = 0;
+  double total_weight = 0;
+  for (std::size_t row = 0; row < rows.weights.size(); ++row) {
+    if (before[row] != after[row]) changed_weight += rows.weights[row];
+    total_weight += rows.weights[row];
+  }
+  return changed_weight / total_weight;
+}
 
 // Chained jobs on a sliding window.
 class WarmStartTest : public testing::Test {
@@ -60,7 +74,7 @@ TEST_F(WarmStartTest, IdenticalRowsChangeNoCenterInOneRoundUnderEitherMetric) {
 
     EXPECT_TRUE(centers_ == expected_centers) << "is_cosine=" << is_cosine;
     EXPECT_TRUE(refinement_.updates.at(1).is_first());
-    EXPECT_LT(refinement_.updates.front().ByteSizeLong(), 32);
+    EXPECT_EQ(refinement_.updates.front().differences(0).size(), 1);
   }
 }
 

@@ -1,6 +1,7 @@
 #include "catalog/commands/catalog_plans.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/error.h"
 #include "catalog/state/catalog_queries.h"
@@ -27,6 +28,20 @@ proto::CatalogEntry make_retirement_entry(const std::string& dataset, const std:
   change.set_commit_unix_ms(unix_ms);
   change.set_touches_all_names(true);
   return entry;
+}
+
+// `change` has its version.
+void remove_all_partitions(const SiteState& site, bool should_purge, proto::SiteChange& change) {
+  change.mutable_schema();
+  for (const PartitionState& partition : site.partitions) {
+    if (partition.is_current()) {
+      proto::PartitionRemoval& removal = *change.add_removals();
+      removal.set_number(partition.get_number());
+      removal.set_version(change.version());
+    }
+    if (!site.is_dead(partition)) change.add_revoked_partitions(partition.get_number());
+    if (should_purge && !partition.is_purged()) change.add_purged_partitions(partition.get_number());
+  }
 }
 
 }  // namespace
@@ -61,6 +76,17 @@ proto::CatalogEntry plan_job_pin(const CatalogState& state, const std::string& j
   return job != nullptr && change.pins().empty() ? proto::CatalogEntry() : entry;
 }
 
+proto::CatalogEntry plan_job_result(const CatalogState& state, const std::string& job_id) {
+  const JobPin* job = state.find_job(job_id);
+  if (job == nullptr || job->has_result) return {};
+  proto::CatalogEntry entry = make_job_entry(proto::JobChange::KIND_PIN, job_id);
+  proto::JobChange& change = *entry.mutable_job_changes(0);
+  change.set_dataset(job->dataset);
+  change.set_commit_unix_ms(job->pin_unix_ms);
+  change.set_has_result(true);
+  return entry;
+}
+
 proto::CatalogEntry plan_job_release(const CatalogState& state, const std::string& job_id) {
   const JobPin* job = state.find_job(job_id);
   if (job == nullptr || job->is_released) return {};
@@ -80,20 +106,31 @@ proto::CatalogEntry plan_site_retirement(const CatalogState& state, const std::s
   const SiteState& retired = found != nullptr ? *found : kEmptySite;
   proto::CatalogEntry entry = make_retirement_entry(dataset, site, true, retired.version + 1, unix_ms);
   proto::SiteChange& change = *entry.mutable_site_changes(0);
-  change.mutable_schema();
+  remove_all_partitions(retired, should_purge, change);
   std::set<std::string_view> purged_names;
-  for (const PartitionState& partition : retired.partitions) {
-    if (partition.is_current()) {
-      proto::PartitionRemoval& removal = *change.add_removals();
-      removal.set_number(partition.get_number());
-      removal.set_version(change.version());
-    }
-    if (!retired.is_dead(partition)) change.add_revoked_partitions(partition.get_number());
-    if (!should_purge || partition.is_purged()) continue;
-    change.add_purged_partitions(partition.get_number());
-    if (purged_names.insert(partition.get_name()).second) change.add_purged_names(partition.get_name());
+  for (const PartitionNumber number : change.purged_partitions()) {
+    const std::string& name = retired.get_partition(number).get_name();
+    if (purged_names.insert(name).second) change.add_purged_names(name);
   }
   return retired.is_retired && change.purged_partitions().empty() ? proto::CatalogEntry() : entry;
+}
+
+proto::CatalogEntry plan_dataset_deletion(const CatalogState& state, const std::string& dataset, std::int64_t unix_ms) {
+  const DatasetCatalog& catalog = state.get_dataset(dataset);
+  proto::CatalogEntry entry;
+  if (catalog.copy_settings.ByteSizeLong() == 0 &&
+      std::ranges::none_of(catalog.sites | std::views::values, &SiteState::has_commit))
+    return entry;
+  for (const auto& [name, site] : catalog.sites) {
+    proto::SiteChange& change = *entry.add_site_changes() =
+        make_retirement_entry(dataset, name, false, site.version + 1, unix_ms).site_changes(0);
+    change.set_is_deletion(true);
+    remove_all_partitions(site, true, change);
+  }
+  proto::DatasetChange& change = *entry.add_dataset_changes();
+  change.set_dataset(dataset);
+  change.set_is_deletion(true);
+  return entry;
 }
 
 proto::CatalogEntry plan_site_return(const CatalogState& state, const std::string& dataset, const std::string& site,

@@ -14,6 +14,8 @@ namespace coreset {
 [[nodiscard]] proto::CatalogEntry plan_job_pin(const CatalogState& state, const std::string& job_id,
                                                const std::string& dataset, const proto::VersionList& versions,
                                                std::int64_t unix_ms);
+// Sets has_result, if the job has a pin.
+[[nodiscard]] proto::CatalogEntry plan_job_result(const CatalogState& state, const std::string& job_id);
 [[nodiscard]] proto::CatalogEntry plan_job_release(const CatalogState& state, const std::string& job_id);
 // The job need not have a pin.
 [[nodiscard]] proto::CatalogEntry plan_job_deletion(const CatalogState& state, const std::string& job_id);
@@ -22,6 +24,9 @@ namespace coreset {
 [[nodiscard]] proto::CatalogEntry plan_site_retirement(const CatalogState& state, const std::string& dataset,
                                                        const std::string& site, bool should_purge,
                                                        std::int64_t unix_ms);
+// Purges every partition of every site, and resets the dataset's columns, series and settings.
+[[nodiscard]] proto::CatalogEntry plan_dataset_deletion(const CatalogState& state, const std::string& dataset,
+                                                        std::int64_t unix_ms);
 // The site then has no partition.
 [[nodiscard]] proto::CatalogEntry plan_site_return(const CatalogState& state, const std::string& dataset,
                                                    const std::string& site, std::int64_t unix_ms);

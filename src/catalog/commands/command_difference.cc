@@ -16,7 +16,8 @@ namespace {
 using PartitionList = std::vector<const PartitionState*>;
 using PutsByName = std::map<std::string_view, const MatchedPut*>;
 
-// Returns every partition that has had one of the command's names.
+// Returns every partition that has had one of the command's names. A partition's appends go with it, unless the command
+// only repeats its rows.
 PartitionList list_covered_partitions(const CommandInput& input, const PutsByName& puts) {
   PartitionList covered;
   if (input.command.is_replacement()) {
@@ -24,7 +25,12 @@ PartitionList list_covered_partitions(const CommandInput& input, const PutsByNam
     return covered;
   }
   std::set<std::string_view> names(input.command.drops().begin(), input.command.drops().end());
-  for (const auto& [name, put] : puts) names.insert(name);
+  for (const std::string& name : input.command.drops()) names.insert_range(input.site.list_append_names(name));
+  for (const auto& [name, put] : puts) {
+    names.insert(name);
+    if (put->effect == PutEffect::kAddition || input.command.is_purge())
+      names.insert_range(input.site.list_append_names(name));
+  }
   for (const std::string_view name : names) {
     const auto entry = input.site.names.find(name);
     if (entry == input.site.names.end()) continue;

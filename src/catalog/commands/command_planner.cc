@@ -1,6 +1,7 @@
 #include "catalog/commands/command_planner.h"
 
 #include <algorithm>
+#include <boost/unordered/unordered_flat_set.hpp>
 #include <cmath>
 
 #include "catalog/commands/content_rules.h"
@@ -26,7 +27,8 @@ void validate_request(const proto::CatalogRequest& request) {
                  "an append has put_count={}, expected at most 1, and neither --replace nor --purge",
                  command.puts_size());
   check_argument(command.schema().id_type() <= 2, "id_type={}, expected at most 2", command.schema().id_type());
-  std::set<ObjectId> unused_objects(request.listing().object_ids().begin(), request.listing().object_ids().end());
+  boost::unordered_flat_set<ObjectId> unused_objects(request.listing().object_ids().begin(),
+                                                     request.listing().object_ids().end());
   std::string_view previous_name;
   for (const proto::PartitionPut& put : command.puts()) {
     const proto::CatalogPartition& partition = put.partition();
@@ -63,7 +65,7 @@ void check_site_accepts_command(const CommandInput& input) {
                 "cannot ingest into dataset={:?}: site={} is retired; `coreset site-retire --undo` returns it",
                 context.dataset, context.site);
   }
-  check_argument(input.site.version > 0, "site={} has no version of dataset={:?}; nothing was dropped", context.site,
+  check_argument(input.site.has_commit(), "site={} has no version of dataset={:?}; nothing was dropped", context.site,
                  context.dataset);
   for (const std::string& name : input.command.drops()) {
     if (input.site.names.contains(name)) continue;
@@ -98,6 +100,7 @@ void bind_copies(const CommandInput& input, const CommandDifference& difference,
     const proto::CatalogPartition& stored = put.matches.front()->description;
     proto::ObjectBinding& binding = *change.add_objects();
     binding.set_object_id(put.put->object_id());
+    binding.set_is_registered(put.put->is_registered());
     binding.set_partition_number(stored.number());
     if (!has_same_file_list(stored.files(), put.put->partition().files())) {
       *binding.mutable_files() = put.put->partition().files();
@@ -122,6 +125,7 @@ void add_partitions(const CommandInput& input, const CommandDifference& differen
     record.add_added_partitions(number);
     proto::ObjectBinding& binding = *change.add_objects();
     binding.set_object_id(put.put->object_id());
+    binding.set_is_registered(put.put->is_registered());
     binding.set_partition_number(number);
   }
 }
@@ -157,7 +161,7 @@ void touch_names(const CommandInput& input, const CommandDifference& difference,
 void add_effects(const CommandInput& input, const CommandDifference& difference, proto::SiteChange& change) {
   const SiteState& site = input.site;
   // A purge counts even without effect, so that --if-version tells the commands before it from those after it.
-  if (!difference.is_empty() || input.command.is_purge() || site.version == 0) {
+  if (!difference.is_empty() || input.command.is_purge() || !site.has_commit()) {
     change.set_version(site.version + 1);
     change.set_commit_unix_ms(input.context.unix_ms);
   }
@@ -183,7 +187,7 @@ proto::CatalogEntry plan_command(const CatalogState& state, const RequestContext
   const proto::Command& command = request.command();
   const SiteState& site = get_request_site(state, context);
   if (site.commands.contains(command.command_id())) return {};
-  const CommandInput input{context, site, command, list_held_partitions(site, request.listing()),
+  const CommandInput input{context, site, command, find_held_partitions(site, request.listing()),
                            command.key().empty() ? 0 : compute_checksum(command.key())};
   check_site_accepts_command(input);
   const CommandDifference difference = compute_difference(input);

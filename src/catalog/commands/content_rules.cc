@@ -1,6 +1,7 @@
 #include "catalog/commands/content_rules.h"
 
 #include <algorithm>
+#include <boost/unordered/unordered_flat_set.hpp>
 #include <ranges>
 #include <unordered_map>
 
@@ -20,8 +21,14 @@ void check_replacements(const CommandInput& input, const CommandDifference& diff
   for (const MatchedPut& put : difference.puts) {
     row_count += put.put->partition().row_count();
     const PartitionState* replaced = input.site.find_current_partition(put.name);
-    if (put.effect != PutEffect::kAddition || replaced == nullptr || replaced->description.row_count() == 0) continue;
-    check_keeps_rows("partition=" + put.name, replaced->description.row_count(), put.put->partition().row_count());
+    if (put.effect != PutEffect::kAddition || replaced == nullptr) continue;
+    std::uint64_t replaced_row_count = replaced->description.row_count();
+    for (const std::string_view name : input.site.list_append_names(put.name)) {
+      if (const PartitionState* append = input.site.find_current_partition(name))
+        replaced_row_count += append->description.row_count();
+    }
+    if (replaced_row_count == 0) continue;
+    check_keeps_rows("partition=" + put.name, replaced_row_count, put.put->partition().row_count());
     // Rows that the name has had are no other export that reuses it.
     if (!put.put->replacement_refusal().empty() && !has_unpurged_rows(input.site, put))
       throw Error(ErrorCode::kConflict, "{}", put.put->replacement_refusal());
@@ -89,13 +96,20 @@ void check_files_are_new(const CommandInput& input, const CommandDifference& dif
     const proto::CatalogPartition* partition = nullptr;
     const proto::PartitionFile* file = nullptr;
   };
+  boost::unordered_flat_set<std::uint64_t> added_checksums;
+  for (const MatchedPut& put : difference.puts) {
+    for (const proto::PartitionFile& file : put.put->partition().files()) {
+      for (const std::uint64_t checksum : list_row_checksums(file)) added_checksums.insert(checksum);
+    }
+  }
   std::unordered_multimap<std::uint64_t, StoredFile> stored_files;
   const std::set<const PartitionState*> removed(difference.removed_partitions.begin(),
                                                 difference.removed_partitions.end());
-  for (const PartitionState* partition : input.site.list_current_partitions()) {
-    if (removed.contains(partition)) continue;
-    for (const proto::PartitionFile* file : list_partition_files(*partition)) {
-      stored_files.emplace(get_stored_checksum(*file), StoredFile{&partition->description, file});
+  for (const PartitionState& partition : input.site.partitions) {
+    if (!partition.is_current() || removed.contains(&partition)) continue;
+    for (const proto::PartitionFile* file : list_partition_files(partition)) {
+      if (!added_checksums.contains(get_stored_checksum(*file))) continue;
+      stored_files.emplace(get_stored_checksum(*file), StoredFile{&partition.description, file});
     }
   }
   for (const MatchedPut& put : difference.puts) {
@@ -120,15 +134,16 @@ void check_files_are_new(const CommandInput& input, const CommandDifference& dif
 }
 
 // Refuses an addition that, if it is an export of current rows, would count them twice or take them from their holders.
-// Named partitions may have equal rows, and a holder may replace the rows that it has.
-void check_not_rounded_copy(const CommandInput& input, const CommandDifference& difference) {
+// Named partitions may have equal rows, and a holder may replace the rows that it has. `target` is that of an append.
+void check_not_rounded_copy(const CommandInput& input, const CommandDifference& difference, std::string_view target) {
   std::unordered_map<std::uint64_t, const PartitionState*> owners;
   const std::set<const PartitionState*> removed(std::from_range, difference.removed_partitions);
   std::uint64_t site_checksum = 0;
   for (const PartitionState* partition : input.site.list_current_partitions()) {
-    if (removed.contains(partition) || !(input.command.is_append() || is_unnamed_partition(partition->get_name()))) {
-      continue;
-    }
+    const bool is_compared =
+        is_unnamed_partition(partition->get_name()) ||
+        (input.command.is_append() && (target.empty() || get_parent_partition(partition->get_name()) == target));
+    if (removed.contains(partition) || !is_compared) continue;
     site_checksum += sum_float32_set_checksums(partition->description);
     owners.emplace(sum_float32_set_checksums(partition->description), partition);
     for (const auto* file : list_partition_files(*partition)) owners.emplace(file->float32_set_checksum(), partition);
@@ -167,11 +182,20 @@ void check_contents(const DatasetCatalog& dataset, const CommandInput& input, co
   for (const MatchedPut& put : difference.puts) {
     if (put.effect == PutEffect::kAddition) check_other_sites_files(dataset, input, put);
   }
-  if (!input.has_new_key()) {
-    if (!input.command.is_append()) check_files_are_new(input, difference);
-    check_not_rounded_copy(input, difference);
+  const std::string_view target = input.command.is_append() ? get_append_target(difference.puts.front().name) : "";
+  const bool is_unnamed_append = input.command.is_append() && target.empty();
+  // Its own ingest would replace the appended rows, and jobs would not wait for it.
+  if (!target.empty() && input.site.find_current_partition(target) == nullptr) {
+    throw Error(ErrorCode::kNotFound,
+                "cannot append to partition={} of dataset={:?}: site={} does not have it; ingest it without --append "
+                "first, even if empty",
+                target, input.context.dataset, input.context.site);
   }
-  if (input.command.is_append()) check_holds_all_partitions(input);
+  if (!input.has_new_key()) {
+    if (!is_unnamed_append) check_files_are_new(input, difference);
+    check_not_rounded_copy(input, difference, target);
+  }
+  if (is_unnamed_append) check_holds_all_partitions(input);
 }
 
 }  // namespace coreset

@@ -107,7 +107,8 @@ PartitionList match_files(const CommandInput& input, const PartitionList& partit
 }
 
 MatchedPut match_append(const CommandInput& input, const proto::PartitionPut& put) {
-  MatchedPut addition{&put, get_next_append_name(input.site)};
+  const std::string_view target = get_append_target(put.partition().name());
+  MatchedPut addition{&put, get_next_append_name(input.site, target)};
   if (input.has_new_key()) return addition;
   // Only their keys distinguish two appends of the same rows.
   const auto has_key = [&](const PartitionState& partition) {
@@ -116,7 +117,8 @@ MatchedPut match_append(const CommandInput& input, const proto::PartitionPut& pu
   const bool is_key_stored = std::ranges::any_of(input.site.partitions, has_key);
   PartitionList candidates = input.site.list_current_partitions();
   std::erase_if(candidates, [&](const PartitionState* partition) {
-    return partition->description.row_count() == 0 || (is_key_stored && !has_key(*partition));
+    return partition->description.row_count() == 0 || (is_key_stored && !has_key(*partition)) ||
+           (!target.empty() && get_parent_partition(partition->get_name()) != target);
   });
 
   PartitionList matches = candidates;
@@ -152,15 +154,14 @@ bool has_unpurged_rows(const SiteState& site, const MatchedPut& put) {
          });
 }
 
-std::string get_next_append_name(const SiteState& site) {
+std::string get_next_append_name(const SiteState& site, std::string_view target) {
   std::uint64_t last_number = 0;
-  for (auto entry = site.names.lower_bound(std::string(1, kUnnamedPrefix));
-       entry != site.names.end() && is_unnamed_partition(entry->first); ++entry) {
+  for (const std::string_view name : site.list_append_names(target)) {
     std::uint64_t number = 0;
-    std::from_chars(entry->first.data() + 1, entry->first.data() + entry->first.size(), number);
+    std::from_chars(name.data() + target.size() + 1, name.data() + name.size(), number);
     last_number = std::max(last_number, number);
   }
-  return fmt::format("{}{:08}", kUnnamedPrefix, last_number + 1);
+  return fmt::format("{}{}{:08}", target, kUnnamedPrefix, last_number + 1);
 }
 
 std::vector<MatchedPut> match_puts(const CommandInput& input) {

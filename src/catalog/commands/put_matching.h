@@ -37,15 +37,15 @@ struct CommandInput {
   const RequestContext& context;
   const SiteState& site;
   const proto::Command& command;
-  // Those of which the holder's disk has an object.
-  std::set<PartitionNumber> held_partitions;
+  // See find_held_partitions.
+  std::vector<bool> held_partitions;
   // 0 without a key.
   std::uint64_t key_checksum = 0;
 
   [[nodiscard]] bool has_used_key() const { return site.key_checksums.contains(key_checksum); }
   [[nodiscard]] bool has_new_key() const { return key_checksum != 0 && !has_used_key(); }
   [[nodiscard]] bool is_held(const PartitionState& partition) const {
-    return held_partitions.contains(partition.get_number());
+    return held_partitions[partition.get_number() - 1];
   }
   // Whether the holder lacks the partition, and another configured one has it.
   [[nodiscard]] bool is_held_only_elsewhere(const PartitionState& partition) const;
@@ -58,7 +58,7 @@ struct CommandInput {
 // Whether the put's name has had its rows in a partition that no purge has covered.
 [[nodiscard]] bool has_unpurged_rows(const SiteState& site, const MatchedPut& put);
 
-// No name is used twice, except the first, which every unnamed replacement takes.
-[[nodiscard]] std::string get_next_append_name(const SiteState& site);
+// No name is used twice, except the first, which every unnamed replacement takes. See get_append_target.
+[[nodiscard]] std::string get_next_append_name(const SiteState& site, std::string_view target = {});
 
 }  // namespace coreset

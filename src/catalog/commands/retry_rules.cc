@@ -32,7 +32,7 @@ std::string compute_fingerprint(const CommandInput& input, const CommandDifferen
     bytes += text;
   };
   for (const MatchedPut& put : difference.puts) {
-    append_text(command.is_append() ? std::string_view() : put.name);
+    append_text(command.is_append() ? get_append_target(put.put->partition().name()) : put.name);
     const bool uses_match = put.matches.size() == 1 && (!put.adds_partition() || is_before_restatement) &&
                             may_have_same_rows(put.matches.front()->description, put.put->partition());
     append_text(uses_match ? put.matches.front()->description.digest() : put.put->partition().digest());
@@ -82,11 +82,11 @@ bool has_imported_outcome(const CommandInput& input, const CommandDifference& di
   return false;
 }
 
-// Returns the names whose partitions the command adds, removes or purges.
+// Returns the names whose partitions the command adds, removes, purges or appends to.
 std::set<std::string_view> list_changed_names(const CommandDifference& difference) {
   std::set<std::string_view> names;
   for (const MatchedPut& put : difference.puts) {
-    if (put.adds_partition() || difference.renames_columns) names.insert(put.name);
+    if (put.adds_partition() || difference.renames_columns) names.insert({put.name, get_parent_partition(put.name)});
   }
   for (const auto* partitions : {&difference.removed_partitions, &difference.purged_partitions}) {
     for (const PartitionState* partition : *partitions) names.insert(partition->get_name());
@@ -110,7 +110,8 @@ const MatchedPut* find_purged_put(const CommandInput& input, const CommandDiffer
   std::vector<const PartitionState*> purged;
   std::set<std::uint64_t> purged_checksums;
   for (const PartitionState& partition : input.site.partitions) {
-    if (partition.purge_version <= known_version || partition.description.row_count() == 0) continue;
+    if (partition.purge_version <= known_version || partition.is_deleted || partition.description.row_count() == 0)
+      continue;
     purged.push_back(&partition);
     for (const proto::PartitionFile* file : list_partition_files(partition)) {
       purged_checksums.insert_range(list_stored_origin_checksums(*file));
@@ -137,7 +138,7 @@ const MatchedPut* find_purged_put(const CommandInput& input, const CommandDiffer
   return nullptr;
 }
 
-// Whether the put brings back contents that its name had, or for an append that any append had.
+// Whether the put brings back contents that its name had, or for an append that its target or any append to that had.
 bool is_revival(const CommandInput& input, const MatchedPut& put) {
   const proto::CatalogPartition& added = put.put->partition();
   const auto has_contents = [&](const PartitionState& former) {
@@ -148,7 +149,7 @@ bool is_revival(const CommandInput& input, const MatchedPut& put) {
   if (!put.adds_partition()) return false;
   if (input.command.is_append()) {
     return std::ranges::any_of(input.site.partitions, [&](const PartitionState& former) {
-      return is_unnamed_partition(former.get_name()) && has_contents(former);
+      return get_append_target(former.get_name()) == get_append_target(put.name) && has_contents(former);
     });
   }
   return std::ranges::any_of(get_name_state(input.site, put.name).partitions,

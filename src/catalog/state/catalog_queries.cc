@@ -43,9 +43,7 @@ std::vector<std::string> list_holders(const SiteState& site, PartitionPointers p
   std::vector<std::string> holders;
   for (const std::string& holder : site.holders | std::views::keys) {
     const auto is_held = [&](const PartitionState* partition) {
-      return std::ranges::any_of(partition->copies, [&](const PartitionCopy& copy) {
-        return copy.present_index != 0 && copy.holder == holder;
-      });
+      return partition->find_present_copy(holder) != nullptr;
     };
     if (std::ranges::all_of(partitions, is_held)) {
       holders.insert(holder == site.name ? holders.begin() : holders.end(), holder);

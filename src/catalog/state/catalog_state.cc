@@ -24,6 +24,7 @@ void CatalogState::apply_entry(std::uint64_t index, const proto::CatalogEntry& e
     SiteState& site = open_site(change.dataset(), change.site());
     apply_site_change(index, change, datasets_.at(change.dataset()), site);
   }
+  for (const proto::DatasetChange& change : entry.dataset_changes()) apply_dataset_change(change);
   for (const proto::JobChange& change : entry.job_changes()) apply_job_change(change);
 }
 
@@ -57,6 +58,20 @@ SiteState& CatalogState::open_site(const std::string& dataset, const std::string
   return entry->second;
 }
 
+void CatalogState::apply_dataset_change(const proto::DatasetChange& change) {
+  DatasetCatalog& dataset = datasets_[change.dataset()];
+  dataset.copy_settings = change.copy_settings();
+  if (change.is_deletion()) dataset.series.clear();
+  for (auto& [name, site] : dataset.sites) {
+    site.change_index = index_;
+    for (auto& [node, holder] : site.holders) {
+      // Its view has the settings.
+      holder.garbage_index = index_;
+      if (change.is_deletion()) holder.is_assigned = false;
+    }
+  }
+}
+
 void CatalogState::apply_job_change(const proto::JobChange& change) {
   JobPin& job = jobs_[compute_digest(change.job_id())];
   job.job_id = change.job_id();
@@ -71,13 +86,25 @@ void CatalogState::apply_job_change(const proto::JobChange& change) {
   }
   job.dataset = change.dataset();
   job.pin_unix_ms = change.commit_unix_ms();
+  job.has_result |= change.has_result();
   job.selections.reserve(std::max<std::size_t>(job.selections.size(), change.pins().size()));
+  if (change.pins().empty()) return;
+  // Each leader replays every pin. Their sites usually ascend, and have equal runs, which saves the searches.
+  auto& sites = datasets_[job.dataset].sites;
+  auto next_site = sites.begin();
+  const PartitionRuns* last_runs = nullptr;
   for (const proto::SitePin& pin : change.pins()) {
-    SiteState& site = open_site(job.dataset, pin.site());
-    const PartitionRuns& runs = *interned_runs_.emplace(pin.partition_runs().begin(), pin.partition_runs().end()).first;
+    const bool is_next = next_site != sites.end() && next_site->first == pin.site();
+    SiteState& site = is_next ? next_site->second : open_site(job.dataset, pin.site());
+    next_site = is_next ? std::next(next_site) : sites.upper_bound(pin.site());
+    if (last_runs == nullptr || !std::ranges::equal(*last_runs, pin.partition_runs()))
+      last_runs = &*interned_runs_.emplace(pin.partition_runs().begin(), pin.partition_runs().end()).first;
+    const PartitionRuns& runs = *last_runs;
     // The new pin precedes the release of the old one, so that no partition of both is ever dead.
     if (!runs.empty() && !job.is_released) site.pins[runs].insert(index_);
-    auto selection = std::ranges::lower_bound(job.selections, std::string_view(pin.site()), {}, get_site_name);
+    auto selection = job.selections.end();
+    if (!job.selections.empty() && get_site_name(job.selections.back()) >= pin.site())
+      selection = std::ranges::lower_bound(job.selections, std::string_view(pin.site()), {}, get_site_name);
     if (selection != job.selections.end() && selection->site == &site) {
       release_selection(job, *selection);
       selection = job.selections.erase(selection);
@@ -88,7 +115,7 @@ void CatalogState::apply_job_change(const proto::JobChange& change) {
 
 void CatalogState::release_selection(const JobPin& job, const JobPin::Selection& selection) {
   if (job.is_released) return;
-  SiteState& site = open_site(job.dataset, selection.site->name);
+  auto& site = const_cast<SiteState&>(*selection.site);  // This object owns it.
   const auto pin = site.pins.find(*selection.runs);
   pin->second.erase(pin->second.find(selection.index));
   if (!pin->second.empty()) return;

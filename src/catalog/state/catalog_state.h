@@ -30,6 +30,8 @@ struct JobPin {
   std::int64_t pin_unix_ms = 0;
   // In ascending order of site name, without the sites at which it selects no partition.
   std::vector<Selection> selections;
+  // Whether the job is in a series and may have been done, whatever a restored job store says.
+  bool has_result = false;
   bool is_released = false;
   bool is_deleted = false;
 
@@ -50,6 +52,7 @@ struct DatasetCatalog {
   std::unordered_multimap<std::uint64_t, IdFile> id_files;
   // The IDs of each series' jobs, in the order of their first pins.
   std::map<std::string, std::vector<std::string>, std::less<>> series;
+  proto::CopySettings copy_settings;
 };
 
 // The catalog after a sequence of entries. Performs no I/O and reads no clock. Not thread-safe.
@@ -82,6 +85,7 @@ class CatalogState {
 
  private:
   SiteState& open_site(const std::string& dataset, const std::string& site);
+  void apply_dataset_change(const proto::DatasetChange& change);
   void apply_job_change(const proto::JobChange& change);
   void release_selection(const JobPin& job, const JobPin::Selection& selection);
 

@@ -6,11 +6,17 @@
 #include <vector>
 
 #include "base/partition_digest.h"
+#include "base/partition_order.h"
 #include "proto/catalog_entry.pb.h"
 
 namespace coreset {
 
 inline bool is_unnamed_partition(std::string_view name) { return name.starts_with(kUnnamedPrefix); }
+
+// Returns the partition to which an append of this name belongs, or the empty string for an unnamed one.
+inline std::string_view get_append_target(std::string_view name) {
+  return is_unnamed_partition(name) ? std::string_view() : get_parent_partition(name);
+}
 
 // Whether both have the same source values, IDs and weights, in any order.
 inline bool has_same_rows(const proto::CatalogPartition& stored, const proto::CatalogPartition& put) {

@@ -68,7 +68,9 @@ void apply_partitions(const proto::SiteChange& change, DatasetCatalog& dataset, 
     if (partition.is_current()) link_current_partition(partition, dataset, site);
   }
   for (const PartitionNumber number : change.purged_partitions()) {
-    get_mutable_partition(site, number).purge_version = site.version;
+    PartitionState& partition = get_mutable_partition(site, number);
+    partition.purge_version = site.version;
+    partition.is_deleted = change.is_deletion();
   }
   for (const PartitionNumber number : change.revoked_partitions()) {
     get_mutable_partition(site, number).is_revoked = true;
@@ -90,18 +92,13 @@ void apply_names(std::uint64_t index, const proto::SiteChange& change, SiteState
 }
 
 // A copied directory brings an object to a holder other than the one that wrote it.
-void set_copy_presence(ObjectId object_id, const std::string& holder, std::uint64_t present_index, SiteState& site) {
+PartitionCopy& open_copy(ObjectId object_id, const std::string& holder, SiteState& site) {
   const PartitionState* partition = site.find_bound_partition(object_id);
   check_argument(partition != nullptr, "object_id={:016x} of site={} is not bound", object_id, site.name);
   std::vector<PartitionCopy>& copies = get_mutable_partition(site, partition->get_number()).copies;
-  auto copy = std::ranges::find_if(
-      copies, [&](const PartitionCopy& other) { return other.object_id == object_id && other.holder == holder; });
-  if (copy == copies.end()) {
-    PartitionCopy added = *std::ranges::find(copies, object_id, &PartitionCopy::object_id);
-    added.holder = holder;
-    copy = copies.insert(copies.end(), std::move(added));
-  }
-  copy->present_index = present_index;
+  if (const PartitionCopy* copy = partition->find_copy(object_id, holder)) return copies[copy - copies.data()];
+  const PartitionCopy original = *std::ranges::find(copies, object_id, &PartitionCopy::object_id);
+  return copies.emplace_back(object_id, holder, original.bound_index, 0, original.files, original.is_registered);
 }
 
 void apply_holder(std::uint64_t index, const proto::SiteChange& change, SiteState& site) {
@@ -110,12 +107,23 @@ void apply_holder(std::uint64_t index, const proto::SiteChange& change, SiteStat
     const bool is_new = site.objects.emplace(binding.object_id(), binding.partition_number()).second;
     if (!is_new || binding.partition_number() == 0) continue;
     get_mutable_partition(site, binding.partition_number())
-        .copies.emplace_back(binding.object_id(), holder.name(), index, index, binding.files());
+        .copies.emplace_back(binding.object_id(), holder.name(), index, index, binding.files(),
+                             binding.is_registered());
   }
   if (holder.name().empty()) return;
-  for (const ObjectId object_id : holder.present_objects()) set_copy_presence(object_id, holder.name(), index, site);
-  for (const ObjectId object_id : holder.missing_objects()) set_copy_presence(object_id, holder.name(), 0, site);
+  for (const ObjectId object_id : holder.present_objects())
+    open_copy(object_id, holder.name(), site).present_index = index;
+  for (const ObjectId object_id : holder.missing_objects()) open_copy(object_id, holder.name(), site).present_index = 0;
+  for (const ObjectId object_id : holder.damaged_objects()) open_copy(object_id, holder.name(), site).is_damaged = true;
+  for (const ObjectId object_id : holder.intact_objects()) open_copy(object_id, holder.name(), site).is_damaged = false;
   HolderRecord& record = site.holders[holder.name()];
+  for (const ObjectId object_id : holder.evicted_objects()) {
+    PartitionCopy& copy = open_copy(object_id, holder.name(), site);
+    copy.is_evicted = true;
+    copy.present_index = 0;
+    record.garbage_index = index;
+  }
+  if (holder.has_is_assigned()) record.is_assigned = holder.is_assigned();
   record.confirmed_index = std::max(record.confirmed_index, holder.confirmed_index());
   if (holder.has_needs_import()) record.needs_import = holder.needs_import();
   if (holder.has_imported_version()) record.imported_version = holder.imported_version();
@@ -137,12 +145,14 @@ void apply_retry_records(const proto::SiteChange& change, SiteState& site) {
 void mark_garbage(std::uint64_t index, PartitionNumber number, SiteState& site) {
   const PartitionState& partition = site.get_partition(number);
   if (!site.is_dead(partition)) return;
+  site.change_index = index;
   for (const PartitionCopy& copy : partition.copies) {
     if (copy.present_index != 0) site.holders[copy.holder].garbage_index = index;
   }
 }
 
 void apply_site_change(std::uint64_t index, const proto::SiteChange& change, DatasetCatalog& dataset, SiteState& site) {
+  site.change_index = index;
   if (site.store_id == 0) site.store_id = change.store_id();
   if (change.has_unlisted_version()) site.unlisted_version = change.unlisted_version();
   if (change.has_is_retired()) site.is_retired = change.is_retired();
@@ -155,6 +165,7 @@ void apply_site_change(std::uint64_t index, const proto::SiteChange& change, Dat
     site.commit_unix_ms = change.commit_unix_ms();
     site.version_commits.push_back({site.version, index, site.commit_unix_ms, site.schema.dimension()});
   }
+  if (change.is_deletion()) site.deletion_version = site.version;
   apply_partitions(change, dataset, site);
   apply_names(index, change, site);
   apply_holder(index, change, site);
@@ -162,7 +173,7 @@ void apply_site_change(std::uint64_t index, const proto::SiteChange& change, Dat
 
   for (const proto::PartitionRemoval& removal : change.removals()) mark_garbage(index, removal.number(), site);
   // Any holder may have labels of these rows, or the rows themselves from an interrupted ingest.
-  const bool is_purge = !change.purged_partitions().empty() || !change.purged_names().empty();
+  const bool is_purge = !change.purged_partitions().empty() || !change.purged_names().empty() || change.is_deletion();
   if (!is_purge && change.revoked_partitions().empty()) return;
   for (auto& [name, holder] : site.holders) {
     holder.garbage_index = index;

@@ -3,8 +3,24 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "catalog/state/partition_contents.h"
 
 namespace coreset {
+
+const PartitionCopy* PartitionState::find_copy(ObjectId object_id, std::string_view holder) const {
+  const auto copy = std::ranges::find_if(
+      copies, [&](const PartitionCopy& other) { return other.object_id == object_id && other.holder == holder; });
+  return copy == copies.end() ? nullptr : &*copy;
+}
+
+const PartitionCopy* PartitionState::find_present_copy(std::string_view holder) const {
+  const PartitionCopy* newest = nullptr;
+  for (const PartitionCopy& copy : copies) {
+    if (copy.present_index == 0 || copy.holder != holder) continue;
+    if (newest == nullptr || copy.bound_index > newest->bound_index) newest = &copy;
+  }
+  return newest;
+}
 
 const PartitionState& SiteState::get_partition(PartitionNumber number) const {
   check_argument(number >= 1 && number <= partitions.size(),
@@ -16,6 +32,15 @@ const PartitionState& SiteState::get_partition(PartitionNumber number) const {
 const PartitionState* SiteState::find_current_partition(std::string_view partition_name) const {
   const auto entry = names.find(partition_name);
   return entry == names.end() || entry->second.current == 0 ? nullptr : &get_partition(entry->second.current);
+}
+
+std::vector<std::string_view> SiteState::list_append_names(std::string_view target) const {
+  std::vector<std::string_view> append_names;
+  const std::string prefix = std::string(target) + kUnnamedPrefix;
+  for (auto entry = names.lower_bound(prefix); entry != names.end() && entry->first.starts_with(prefix); ++entry) {
+    if (get_append_target(entry->first) == target) append_names.emplace_back(entry->first);
+  }
+  return append_names;
 }
 
 std::vector<const PartitionState*> SiteState::list_current_partitions() const {
@@ -49,6 +74,12 @@ std::vector<const PartitionState*> SiteState::list_partitions(std::span<const st
 const PartitionState* SiteState::find_bound_partition(ObjectId object_id) const {
   const auto binding = objects.find(object_id);
   return binding == objects.end() || binding->second == 0 ? nullptr : &get_partition(binding->second);
+}
+
+bool SiteState::has_live_copy(std::string_view holder) const {
+  return std::ranges::any_of(partitions, [&](const PartitionState& partition) {
+    return partition.find_present_copy(holder) != nullptr && !is_dead(partition);
+  });
 }
 
 bool SiteState::is_pinned(PartitionNumber number) const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <cstdint>
 #include <map>
 #include <memory>
@@ -26,6 +27,11 @@ struct PartitionCopy {
   std::uint64_t present_index = 0;
   // Empty if the object has the partition's files.
   PartitionFiles files;
+  bool is_registered = false;
+  // It has failed its last verification. Jobs may still try it, since they verify what they read.
+  bool is_damaged = false;
+  // A surplus copy, which the holder must delete. It is never present again.
+  bool is_evicted = false;
 };
 
 struct PartitionState {
@@ -36,12 +42,18 @@ struct PartitionState {
   std::uint64_t purge_version = 0;
   // Removed with its site's retirement, or lost under an earlier release.
   bool is_revoked = false;
+  // Purged only with its whole dataset, so that its rows may be ingested again.
+  bool is_deleted = false;
   std::vector<PartitionCopy> copies;
 
   [[nodiscard]] PartitionNumber get_number() const { return description.number(); }
   [[nodiscard]] const std::string& get_name() const { return description.name(); }
   [[nodiscard]] bool is_current() const { return removed_version == 0; }
   [[nodiscard]] bool is_purged() const { return purge_version != 0; }
+  // Returns null if the catalog has never recorded the object at that holder.
+  [[nodiscard]] const PartitionCopy* find_copy(ObjectId object_id, std::string_view holder) const;
+  // Returns the newest object on the holder's disk, which its jobs read, or null.
+  [[nodiscard]] const PartitionCopy* find_present_copy(std::string_view holder) const;
 };
 
 // Everything that has happened to one partition name.
@@ -61,10 +73,12 @@ struct NameState {
 struct HolderRecord {
   // It has erased everything that was dead at this index.
   std::uint64_t confirmed_index = 0;
-  // The last entries that gave it something to erase, and that purged rows of the site.
+  // The last entries that gave it something to erase or new settings, and that purged rows of the site.
   std::uint64_t garbage_index = 0;
   std::uint64_t purge_index = 0;
   bool needs_import = false;
+  // See HolderChange.
+  bool is_assigned = false;
   proto::SiteVersion imported_version;
 
   [[nodiscard]] bool needs_synchronization() const { return needs_import || confirmed_index < garbage_index; }
@@ -83,8 +97,12 @@ struct VersionCommit {
 struct SiteState {
   std::string dataset;
   std::string name;
+  // Of the last entry that changed its partitions, their liveness or their holders.
+  std::uint64_t change_index = 0;
   // Counts the commits that changed or purged partitions, and the first one. 0 before that.
   std::uint64_t version = 0;
+  // The version that last deleted the dataset, or 0.
+  std::uint64_t deletion_version = 0;
   std::int64_t commit_unix_ms = 0;
   // In ascending order. Of the imported versions, it has only the last.
   std::vector<VersionCommit> version_commits;
@@ -100,7 +118,7 @@ struct SiteState {
   std::vector<PartitionState> partitions;
   std::map<std::string, NameState, std::less<>> names;
   // Maps each decided object to its partition, or to 0 if it is aborted.
-  std::unordered_map<ObjectId, PartitionNumber> objects;
+  boost::unordered_flat_map<ObjectId, PartitionNumber> objects;
   std::map<std::string, HolderRecord, std::less<>> holders;
   // Maps the partitions of each unreleased pin to the indexes of the entries that pinned them.
   std::map<PartitionRuns, std::multiset<std::uint64_t>> pins;
@@ -113,10 +131,15 @@ struct SiteState {
   std::set<std::uint64_t> key_checksums;
   std::set<std::uint64_t> column_name_checksums;
 
+  // False before the first commit, and between a deletion and the next one.
+  [[nodiscard]] bool has_commit() const { return version > deletion_version; }
+
   // Throws kInvalidArgument for an unknown number.
   [[nodiscard]] const PartitionState& get_partition(PartitionNumber number) const;
   // Returns null if the site has no current partition of that name.
   [[nodiscard]] const PartitionState* find_current_partition(std::string_view partition_name) const;
+  // Returns the names that appends to `target`, or unnamed ones if that is empty, have had, in ascending order.
+  [[nodiscard]] std::vector<std::string_view> list_append_names(std::string_view target) const;
   // All three are in ascending byte order of name, which is the order of a job's rows.
   [[nodiscard]] std::vector<const PartitionState*> list_current_partitions() const;
   [[nodiscard]] std::vector<const PartitionState*> list_version_partitions(std::uint64_t version_number) const;
@@ -124,6 +147,12 @@ struct SiteState {
 
   // Returns null unless the object is bound to a partition.
   [[nodiscard]] const PartitionState* find_bound_partition(ObjectId object_id) const;
+
+  [[nodiscard]] bool is_assigned(const std::string& holder) const {
+    return holders.contains(holder) && holders.at(holder).is_assigned;
+  }
+  // Whether the holder has an object of a partition that is not dead.
+  [[nodiscard]] bool has_live_copy(std::string_view holder) const;
 
   // Whether an unreleased pin covers the partition.
   [[nodiscard]] bool is_pinned(PartitionNumber number) const;

@@ -35,8 +35,10 @@ void print_site_table(const Json& sites) {
   for (const Json& site : sites) {
     for (const Json& partition : site.at("partitions")) all_names.emplace(partition.at("name"));
   }
-  // Unnamed ingests are numbered at each site, and only some sites have null values.
-  std::erase_if(all_names, [](const std::string& name) { return name.starts_with('+') || name == kNullPartitionName; });
+  // Appends are numbered at each site, and only some sites have null values.
+  std::erase_if(all_names, [](const std::string& name) {
+    return name.starts_with('+') || has_parent_partition(name) || name == kNullPartitionName;
+  });
   constexpr std::string_view kRow = "{:<24}  {:>7}  {:>13}  {:>10}  {:<16}  {:<16}  {}\n";
   fmt::print(kRow, "SITE", "VERSION", "ROWS", "PARTITIONS", "FIRST", "LAST", "MISSING");
   for (const Json& site : sites) {
@@ -46,7 +48,7 @@ void print_site_table(const Json& sites) {
     fmt::print(
         kRow, site.at("site").get<std::string>(), site.at("version").dump(), site.at("row_count").dump(),
         partitions.size(), partitions.empty() ? "-" : partitions.front().at("name").get<std::string>(),
-        partitions.empty() ? "-" : partitions.back().at("name").get<std::string>(),
+        partitions.empty() ? "-" : std::string(get_parent_partition(partitions.back().at("name").get<std::string>())),
         site.at("region").is_null() ? "(not in the configuration)" : fmt::to_string(fmt::join(missing_names, " ")));
   }
 }
@@ -56,10 +58,26 @@ void print_partition_table(const Json& sites) {
   fmt::print(kRow, "PARTITION", "ROWS", "HOLDERS");
   for (const Json& site : sites) {
     for (const Json& partition : site.at("partitions")) {
+      auto words = partition.at("holders").get<std::vector<std::string>>();
+      if (const Json& count = partition.at("missing_copy_count"); count != 0) {
+        words.push_back(fmt::format("({} missing)", count.dump()));
+      }
       fmt::print(kRow, partition.at("name").get<std::string>(), partition.at("row_count").dump(),
-                 fmt::join(partition.at("holders").get<std::vector<std::string>>(), " "));
+                 fmt::join(words, " "));
     }
   }
+}
+
+void print_missing_copies(const Json& listing) {
+  if (listing.at("copy_count") == 0) return;
+  std::size_t total_count = 0;
+  for (const Json& site : listing.at("sites")) {
+    std::size_t count = 0;
+    for (const Json& partition : site.at("partitions")) count += partition.at("missing_copy_count").get<std::size_t>();
+    if (count > 0) fmt::print("site {} lacks {} copies\n", site.at("site").get<std::string>(), count);
+    total_count += count;
+  }
+  fmt::print("copy count {}: {} copies are missing\n", listing.at("copy_count").dump(), total_count);
 }
 
 void print_pending_purges(const Json& purges) {
@@ -85,6 +103,7 @@ void list_partitions(const CatalogCommandOptions& options) {
     if (options.client.is_json) continue;
     fmt::print("{}dataset {}\n", datasets.size() > 1 ? "\n" : "", name);
     (options.site.empty() ? print_site_table : print_partition_table)(listing.at("sites"));
+    print_missing_copies(listing);
     print_pending_purges(listing.at("pending_purges"));
     for (const Json& site : listing.value("pending_caches", Json::array())) {
       fmt::print("site {} may still have a plan from purged rows in memory\n", site.get<std::string>());

@@ -8,9 +8,9 @@
 #include <vector>
 
 #include "algorithm/plan/job_plan.h"
-#include "cli/coreset/api_client.h"
-#include "coordinator/api/api_json.h"
-#include "coordinator/lifecycle/job_admission.h"
+#include "api/api_client.h"
+#include "api/job_json.h"
+#include "api/job_parameters.h"
 
 namespace coreset {
 

@@ -9,13 +9,14 @@
 #include <ranges>
 #include <set>
 
+#include "api/api_client.h"
 #include "base/error.h"
 #include "base/file_descriptor.h"
-#include "cli/coreset/api_client.h"
+#include "base/object_uri.h"
 #include "cli/coreset/commands.h"
 #include "cli/coreset/interrupt.h"
 #include "cli/coreset/wait_for_stop.h"
-#include "testbed/cluster_control.h"
+#include "local_cluster/cluster_control.h"
 
 namespace coreset {
 namespace {
@@ -33,9 +34,12 @@ struct ClusterOptions {
   std::optional<std::size_t> region_count;
   fs::path layout_directory;
   std::optional<std::size_t> relays_per_region;
+  std::optional<std::size_t> failure_domains_per_region;
   std::optional<std::size_t> coordinator_count;
   std::optional<std::string> postgresql_url;
   std::optional<double> progress_timeout_seconds;
+  std::optional<std::uint64_t> relay_memory_mib;
+  std::optional<std::uint64_t> coordinator_memory_mib;
   std::vector<fs::path> input_roots;
   std::vector<fs::path> output_roots;
   LinkShape link;
@@ -92,7 +96,10 @@ LocalClusterOptions load_existing_options(const fs::path& directory) {
                               .limits = config.limits};
   for (const RegionConfig& region : config.regions) {
     options.regions.push_back({.name = region.name});
+    std::set<std::string> domains;
     for (const NodeConfig& site : region.sites) {
+      if (!site.failure_domain.empty()) domains.insert(site.failure_domain);
+      options.failure_domains_per_region = std::max(options.failure_domains_per_region, domains.size());
       options.regions.back().sites.push_back(site.name);
       options.input_roots = site.input_roots;
       options.output_roots = site.output_roots;
@@ -128,17 +135,21 @@ LocalClusterOptions resolve_options(const ClusterOptions& given) {
         make_numbered_regions(site_count, given.region_count.value_or(std::min(site_count, kDefaultRegionCount)));
   }
   check_sites_kept(existing_regions, options);
-  const auto make_absolute = std::views::transform([](const fs::path& path) { return fs::absolute(path); });
+  const auto make_absolute =
+      std::views::transform([](const fs::path& path) { return make_absolute_location(normalize_location(path)); });
   if (!given.input_roots.empty()) options.input_roots.assign_range(given.input_roots | make_absolute);
   if (!given.output_roots.empty()) options.output_roots.assign_range(given.output_roots | make_absolute);
   options.link = given.link;
   options.thread_count = given.thread_count;
   options.relays_per_region = given.relays_per_region.value_or(options.relays_per_region);
+  options.failure_domains_per_region = given.failure_domains_per_region.value_or(options.failure_domains_per_region);
   options.coordinator_count = given.coordinator_count.value_or(options.coordinator_count);
   options.postgresql_url = given.postgresql_url.value_or(options.postgresql_url);
   if (given.progress_timeout_seconds) {
     options.limits.progress_timeout = Milliseconds(std::llround(*given.progress_timeout_seconds * 1000));
   }
+  if (given.relay_memory_mib) options.limits.relay_memory_bytes = *given.relay_memory_mib << 20;
+  if (given.coordinator_memory_mib) options.limits.coordinator_memory_bytes = *given.coordinator_memory_mib << 20;
   return options;
 }
 
@@ -254,6 +265,10 @@ void add_up_options(CLI::App& command, ClusterOptions& options) {
       ->excludes(sites, regions);
   command.add_option("--relays-per-region", options.relays_per_region, "Relays in each region (default: 1)")
       ->check(count_range);
+  command
+      .add_option("--failure-domains", options.failure_domains_per_region,
+                  "Racks in each region (default: one per site)")
+      ->check(count_range);
   command.add_option("--coordinators", options.coordinator_count, "More than 1 requires --postgresql-url")
       ->check(count_range);
   command.add_option("--postgresql-url", options.postgresql_url, "Job store (default: SQLite in the directory)");
@@ -263,6 +278,11 @@ void add_up_options(CLI::App& command, ClusterOptions& options) {
       .add_option("--progress-timeout-seconds", options.progress_timeout_seconds,
                   "Time without progress that fails a call (default: 10)")
       ->check(CLI::Range(0.1, 3600.0));
+  const CLI::Range memory_range(1, 1 << 30);
+  command.add_option("--relay-memory-mib", options.relay_memory_mib, "Memory for jobs on each relay")
+      ->check(memory_range);
+  command.add_option("--coordinator-memory-mib", options.coordinator_memory_mib, "Memory for jobs on the coordinator")
+      ->check(memory_range);
   command.add_option("--input-root", options.input_roots, "`ingest --all-sites` may read below it; may be repeated");
   command.add_option("--output-root", options.output_roots,
                      "`export-labels --all-sites` may write below it; may be repeated");

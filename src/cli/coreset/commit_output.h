@@ -6,7 +6,7 @@
 #include <optional>
 #include <string>
 
-#include "coordinator/api/api_json.h"
+#include "api/job_json.h"
 #include "storage/partitions/ingest_request.h"
 
 namespace coreset {

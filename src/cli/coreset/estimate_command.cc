@@ -4,7 +4,6 @@
 #include "cli/coreset/client_options.h"
 #include "cli/coreset/commands.h"
 #include "cli/coreset/progress.h"
-#include "coordinator/lifecycle/job_estimate.h"
 
 namespace coreset {
 namespace {

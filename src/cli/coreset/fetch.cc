@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/file.h>
 
+#include <algorithm>
 #include <fstream>
 #include <memory>
 #include <numeric>
@@ -10,6 +11,7 @@
 #include <variant>
 #include <vector>
 
+#include "base/bytes.h"
 #include "base/file_descriptor.h"
 #include "cli/coreset/client_options.h"
 #include "cli/coreset/commands.h"
@@ -123,21 +125,22 @@ void download_coreset_parquet(ApiClient& client, const std::string& job_id, cons
   std::visit([](auto& points) { points.commit_file(); }, get_converter());
 }
 
-// Needs the weights and the centers as .npy files in `directory`. Returns the names of the files that it wrote there.
+// Needs the centers, and the weights unless `is_centers_only`, as .npy files in `directory`. Returns the names of the
+// files that it wrote there.
 std::vector<std::string> write_parquet_files(ApiClient& client, const std::filesystem::path& directory,
-                                             const Json& report) {
+                                             const Json& report, bool is_centers_only) {
   const ParquetMetadata metadata = {{"job_id", report.at("job_id")},
                                     {"parameters", report.at("parameters").dump()},
                                     {"versions", report.at("versions").dump()}};
-  std::vector<std::string> names = {kCoresetParquetFile, kCentersParquetFile};
   const Float64Matrix centers = read_npy_float64_matrix(directory / kCentersFile);
-  download_coreset_parquet(client, report.at("job_id"), directory / names[0], read_npy_vector(directory / kWeightsFile),
-                           centers.get_dimension(), metadata);
   std::vector<std::int64_t> ids(centers.get_row_count());
   std::ranges::iota(ids, 0);
-  write_centers_parquet(directory / names[1], ids, centers, report.at("cluster_sizes").get<std::vector<double>>(),
-                        metadata);
-  return names;
+  write_centers_parquet(directory / kCentersParquetFile, ids, centers,
+                        report.at("cluster_sizes").get<std::vector<double>>(), metadata);
+  if (is_centers_only) return {kCentersParquetFile};
+  download_coreset_parquet(client, report.at("job_id"), directory / kCoresetParquetFile,
+                           read_npy_vector(directory / kWeightsFile), centers.get_dimension(), metadata);
+  return {kCoresetParquetFile, kCentersParquetFile};
 }
 
 Model make_model(Float64Matrix centers, const Json& report) {
@@ -155,14 +158,14 @@ Model make_model(Float64Matrix centers, const Json& report) {
           .job_id = report.at("job_id")};
 }
 
-// Returns the files in the output directory that an earlier job than that of `report` has left.
-std::vector<std::filesystem::path> list_obsolete_files(const OutputOptions& options, const Json& report) {
-  const std::filesystem::path& directory = options.directory;
+// Returns the files in `directory` that an earlier job than that of `report` has left. `new_names` will be replaced.
+std::vector<std::filesystem::path> list_obsolete_files(const std::filesystem::path& directory, const Json& report,
+                                                       std::span<const std::string> new_names) {
   const std::string job_id = report.at("job_id");
   std::vector<std::filesystem::path> paths;
   const Json old_report = Json::parse(std::ifstream(directory / kReportFile), nullptr, /*allow_exceptions=*/false);
-  for (const char* name : {kPointsFile, kWeightsFile, kCentersFile}) {
-    if (options.format != "parquet" || !std::filesystem::is_regular_file(directory / name)) continue;
+  for (const char* name : {kPointsFile, kWeightsFile, kCentersFile, kParentIdsFile}) {
+    if (std::ranges::contains(new_names, name) || !std::filesystem::is_regular_file(directory / name)) continue;
     // An array does not name its job, so without a report it could be an earlier result or the user's own file.
     check_argument(old_report.contains("job_id"),
                    "output_directory={} holds {} without a {}, so it would look like a result of job_id={}; remove it, "
@@ -170,6 +173,8 @@ std::vector<std::filesystem::path> list_obsolete_files(const OutputOptions& opti
                    directory.string(), name, kReportFile, job_id);
     if (old_report["job_id"] != job_id) paths.push_back(directory / name);
   }
+  if (!std::ranges::contains(new_names, kModelFile) && std::filesystem::is_regular_file(directory / kModelFile))
+    paths.push_back(directory / kModelFile);
   // A file of one of these names may also be the user's own, or hold this job's exported labels.
   for (const auto& [name, key] :
        {std::pair{kCoresetParquetFile, "job_id"}, {kCentersParquetFile, "job_id"}, {kLabelsFile, "source_job_id"}}) {
@@ -196,7 +201,8 @@ void run_fetch(const FetchOptions& options) {
   if (options.client.is_json) {
     fmt::print("{}\n", format_json(report, 2));
   } else {
-    fmt::print("wrote {} coreset rows and {} centers to {}\n", report.at("coreset_row_count").dump(),
+    fmt::print("wrote {} coreset rows and {} centers to {}\n",
+               options.output.is_centers_only ? "0" : report.at("coreset_row_count").dump(),
                report.at("center_count").dump(), options.output.directory.string());
   }
 }
@@ -218,6 +224,8 @@ void add_output_options(CLI::App& command, OutputOptions& options) {
   command.add_option("--format", options.format, "Format of the coreset and the centers")
       ->check(CLI::IsMember({"npy", "parquet"}))
       ->capture_default_str();
+  command.add_flag("--centers-only", options.is_centers_only,
+                   "Write the centers, the model and the report, but no coreset");
 }
 
 void check_output_directory(const OutputOptions& options) {
@@ -235,17 +243,25 @@ Json fetch_result(ApiClient& client, const std::string& job_id, const OutputOpti
 
   const auto row_count = report.at("coreset_row_count").get<std::uint64_t>();
   const auto dimension = report.at("dimension").get<std::uint64_t>();
-  download_file(client, job_id, directory / kWeightsFile, row_count * sizeof(double));
+  if (!options.is_centers_only) download_file(client, job_id, directory / kWeightsFile, row_count * sizeof(double));
   download_file(client, job_id, directory / kCentersFile,
                 report.at("center_count").get<std::uint64_t>() * dimension * sizeof(double));
-  std::vector<std::string> names = {kPointsFile, kWeightsFile, kCentersFile};
+  std::vector<std::string> names = {kCentersFile};
   if (options.format == "parquet") {
-    names = write_parquet_files(client, directory, report);
-  } else {
+    names = write_parquet_files(client, directory, report, options.is_centers_only);
+  } else if (!options.is_centers_only) {
+    names = {kPointsFile, kWeightsFile, kCentersFile};
     download_file(client, job_id, directory / kPointsFile, row_count * dimension * sizeof(float));
   }
-  write_model(directory / kModelFile, make_model(read_npy_float64_matrix(directory / kCentersFile), report));
-  names.emplace_back(kModelFile);
+  if (report.value("parent_ids", Json()).is_array()) {
+    const auto parent_ids = report.at("parent_ids").get<std::vector<std::int64_t>>();
+    file_system.create_file(directory / kParentIdsFile)
+        ->write_at(0, make_npy_header("<i8", {parent_ids.size()}).append(view_bytes(std::span(parent_ids))));
+    names.emplace_back(kParentIdsFile);
+  } else {
+    write_model(directory / kModelFile, make_model(read_npy_float64_matrix(directory / kCentersFile), report));
+    names.emplace_back(kModelFile);
+  }
   if (write_extra_files) names.append_range(write_extra_files(directory));
   file_system.create_file(directory / kReportFile)->write_at(0, format_json(report, 2) + "\n");
   names.emplace_back(kReportFile);
@@ -258,7 +274,7 @@ Json fetch_result(ApiClient& client, const std::string& job_id, const OutputOpti
   }
   const FileDescriptor lock(::open(options.directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   check_system_call(lock.is_open() ? ::flock(lock.get(), LOCK_EX) : -1, "lock", options.directory);
-  publish_file_set(file_system, files, list_obsolete_files(options, report));
+  publish_file_set(file_system, files, list_obsolete_files(options.directory, report, names));
   for (const std::filesystem::path& path : staging.get_created_ancestors()) {
     file_system.sync_directory(path.parent_path());
   }

@@ -6,8 +6,8 @@
 #include <string>
 #include <vector>
 
-#include "cli/coreset/api_client.h"
-#include "coordinator/api/api_json.h"
+#include "api/api_client.h"
+#include "api/job_json.h"
 
 namespace coreset {
 
@@ -24,11 +24,12 @@ struct OutputOptions {
   std::filesystem::path directory;
   // "npy" or "parquet".
   std::string format = "npy";
+  bool is_centers_only = false;
 };
 
 using ExtraFileWriter = std::function<std::vector<std::string>(const std::filesystem::path& directory)>;
 
-// Adds --output-directory and --format. `options` must outlive `command`.
+// Adds --output-directory, --format and --centers-only. `options` must outlive `command`.
 void add_output_options(CLI::App& command, OutputOptions& options);
 
 // Throws kInvalidArgument if the output directory cannot be written. Leaves nothing behind.

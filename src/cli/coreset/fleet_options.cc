@@ -84,6 +84,9 @@ void print_operation(const Json& operation) {
   if (const auto count = get_count(operation, "skipped_row_count")) fmt::print("skipped {} invalid rows\n", count);
   for (const Json& site : operation.at("sites")) {
     if (!site.at("error").is_null()) fmt::print("{:<7}  {}\n", get_text(site, "state"), describe_site_error(site));
+    if (site.at("state") == "done" && site.contains("holder")) {
+      fmt::print("{} ran at holder {}\n", get_text(site, "site"), get_text(site, "holder"));
+    }
   }
 }
 

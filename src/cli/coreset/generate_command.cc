@@ -6,8 +6,8 @@
 #include "base/error.h"
 #include "cli/coreset/commands.h"
 #include "formats/input_file.h"
-#include "testbed/synthetic_export.h"
-#include "testbed/synthetic_source.h"
+#include "synthetic/synthetic_export.h"
+#include "synthetic/synthetic_source.h"
 
 namespace coreset {
 namespace {
@@ -124,7 +124,8 @@ void define_generate_command(CLI::App& command) {
   const auto options = std::make_shared<GenerateOptions>();
   command.description("Generate a seeded synthetic dataset with skewed sites, clusters and outliers");
   command.add_option("--output-directory", options->output_directory, "New or empty directory");
-  command.add_option("--workload", options->workload, "demo, nightly, embeddings or full")->capture_default_str();
+  command.add_option("--workload", options->workload, "demo, nightly, embeddings, full, large-k-host or large-k")
+      ->capture_default_str();
   command.add_option("--rows", options->row_count, "Total row count");
   command.add_option("--dimension", options->dimension, "Values per row");
   command.add_option("--k", options->k, "Number of planted clusters");

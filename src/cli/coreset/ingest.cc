@@ -1,21 +1,27 @@
 #include "cli/coreset/ingest.h"
 
+#include <map>
+#include <ranges>
+#include "api/job_parameters.h"
 #include "base/error.h"
+#include "base/object_uri.h"
 #include "cli/coreset/site_catalog.h"
-#include "coordinator/lifecycle/job_admission.h"
 #include "formats/arrow/input_checks.h"
 #include "formats/arrow/open_row_reader.h"
 #include "formats/input_listing.h"
-#include "testbed/synthetic_source.h"
+#include "formats/input_tree.h"
+#include "synthetic/synthetic_source.h"
 
 namespace coreset {
 namespace {
 
+constexpr std::size_t kConcurrentLookupCount = 16;
 constexpr std::uintmax_t kMaxDescriptionSizeBytes = 1 << 20;
 
 IngestInput make_input(const std::filesystem::path& path, const ReaderOptions& options) {
   const auto open_reader = [&path, &options] { return open_row_reader(path, options); };
   if (path == kStandardInputPath) return {.name = path.string(), .open_reader = open_reader};
+  if (is_object_uri(path)) return {.name = path.string(), .path = path, .open_reader = open_reader};
   // Checked for every file before the first is read, so that a mistyped name does not cost a long ingest.
   std::error_code error;
   const std::uintmax_t size_bytes = std::filesystem::file_size(path, error);
@@ -84,8 +90,9 @@ IngestReport ingest_site(const ClusterConfig& config, ApiClient& client, const s
 }
 
 IngestReport ingest_paths(const ClusterConfig& config, ApiClient& client, const std::string& site,
-                          const std::vector<std::filesystem::path>& paths, const std::optional<std::string>& partition,
+                          std::vector<std::filesystem::path> paths, const std::optional<std::string>& partition,
                           SiteIngestOptions options) {
+  for (std::filesystem::path& path : paths) path = normalize_location(path);
   check_parquet_summaries(paths);
   std::vector<PartitionFiles> partitions;
   if (partition) {
@@ -99,6 +106,31 @@ IngestReport ingest_paths(const ClusterConfig& config, ApiClient& client, const 
   IngestRequest request;
   for (const auto& [name, files, directory] : partitions)
     request.partitions.push_back({name, make_inputs(files, options.reader), directory});
+  return run_request(config, client, site, std::move(request), options);
+}
+
+IngestReport ingest_table(const ClusterConfig& config, ApiClient& client, const std::string& site,
+                          const std::vector<TableFile>& files, SiteIngestOptions options) {
+  const std::vector paths(std::from_range, files | std::views::transform(&TableFile::path));
+  run_concurrently(get_system_runtime(), files.size(), kConcurrentLookupCount, [&](std::size_t index) {
+    const auto& [partition, path, size_bytes] = files[index];
+    check_files_are_distinct({&path, 1});
+    check_argument(get_input_size_bytes(path) == size_bytes,
+                   "cannot ingest {}: it has size_bytes={}, but the table lists {}, so the file has changed",
+                   path.string(), get_input_size_bytes(path), size_bytes);
+  });
+  check_files_are_distinct(paths);
+  // A table may hold equal files, and their names need not end with .parquet.
+  std::map<std::string, std::vector<IngestInput>> inputs;
+  for (const TableFile& file : files) {
+    const auto open_reader = [&] { return open_row_reader(file.path, options.reader); };
+    inputs[file.partition].push_back({.name = file.path.string(), .path = file.path, .open_reader = open_reader});
+  }
+  IngestRequest request;
+  for (auto& [name, partition_inputs] : inputs) request.partitions.push_back({name, std::move(partition_inputs)});
+  options.replaces_other_rows = std::exchange(options.should_replace, true);
+  options.skips_unchanged_files = true;
+  options.allows_empty_replacement = true;
   return run_request(config, client, site, std::move(request), options);
 }
 

@@ -4,10 +4,10 @@
 #include <string>
 #include <vector>
 
-#include "cli/coreset/api_client.h"
+#include "api/api_client.h"
 #include "cli/coreset/partition_listing.h"
 #include "rpc/cluster_config.h"
-#include "storage/partitions/segment_store.h"
+#include "storage/store/segment_store.h"
 
 namespace coreset {
 
@@ -39,7 +39,18 @@ IngestReport ingest_site(const ClusterConfig& config, ApiClient& client, const s
 // The same for files and directories. They become `partition`, or else one partition per KEY=VALUE directory, or else
 // an unnamed one.
 IngestReport ingest_paths(const ClusterConfig& config, ApiClient& client, const std::string& site,
-                          const std::vector<std::filesystem::path>& paths, const std::optional<std::string>& partition,
+                          std::vector<std::filesystem::path> paths, const std::optional<std::string>& partition,
                           SiteIngestOptions options);
+
+struct TableFile {
+  std::string partition;
+  std::filesystem::path path;
+  std::uint64_t size_bytes = 0;
+};
+
+// Makes the site's dataset equal to `files`, which are its part of a snapshot of options.table_id. Reads only the
+// partitions that have changed. Refuses to remove rows from elsewhere, unless options.should_replace is set.
+IngestReport ingest_table(const ClusterConfig& config, ApiClient& client, const std::string& site,
+                          const std::vector<TableFile>& files, SiteIngestOptions options);
 
 }  // namespace coreset

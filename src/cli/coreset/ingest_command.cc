@@ -95,6 +95,7 @@ Json encode_ingest(const IngestCommandOptions& options) {
           {"partition", options.partition ? Json(*options.partition) : Json()},
           {"register", ingest.should_register},
           {"replace", ingest.should_replace},
+          {"append", ingest.should_append},
           {"allow_empty", ingest.allows_empty_replacement},
           {"feature_columns", reader.feature_columns},
           {"ignore_columns", reader.ignored_columns},
@@ -215,12 +216,15 @@ void define_ingest(CLI::App& command) {
       "--partition", [options](const std::string& name) { options->partition = name; },
       "Add the rows as the partition of this name, or replace that partition");
   command.add_flag("--replace", ingest.should_replace, "Drop all of the site's other rows");
+  command.add_flag("--append", ingest.should_append, "Add the rows to that partition, instead of replacing it")
+      ->needs("--partition")
+      ->excludes("--replace");
   command.add_flag("--allow-empty", ingest.allows_empty_replacement,
                    "Allow an input without rows to replace the rows of the site or of a partition");
   command.add_flag("--purge", ingest.should_purge,
                    "Erase the replaced rows, IDs and labels now, even if jobs have pinned them");
   command.add_flag("--register", ingest.should_register,
-                   "Use Parquet, .npy and .fvecs files in place instead of copying them; they must then not change");
+                   "Use Parquet, .npy and vector files in place instead of copying them; they must then not change");
   add_retry_options(command, ingest.key, ingest.if_version);
   add_site_options(command, options->site, options->fleet, {"--replica-of", "--purge", "--if-version"});
   add_reader_options(command, ingest.reader);

@@ -2,7 +2,7 @@
 
 #include <filesystem>
 
-#include "coordinator/api/api_json.h"
+#include "api/job_json.h"
 
 namespace coreset {
 

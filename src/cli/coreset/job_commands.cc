@@ -31,6 +31,8 @@ struct JobCommandOptions {
   std::vector<std::string> sites;
   std::string comparison_job_id;
   bool uses_newest_versions = false;
+  // Of recluster.
+  bool is_nested = false;
   bool should_wait = false;
   // With --json, prints a done job's report instead of the job.
   bool prints_report = false;
@@ -191,9 +193,11 @@ const CommandRegistration kRecluster("recluster", [](CLI::App& command) {
   command.add_option("--k", options->job.k, "Number of centers")->required()->transform(make_decimal_validator());
   add_seed_option(command, options->job);
   add_start_options(command, options->job);
+  command.add_flag("--nested", options->is_nested, "Merge whole segments of the job, and report each one's parent");
   command.callback([options] {
     const JobOptions& job = options->job;
     Json body = {{"k", job.k}, {"seed", job.seed}, {"warm_start_job_id", encode_name(job.warm_start_job_id)}};
+    if (options->is_nested) body["nested"] = true;
     if (!job.initial_centers_path.empty()) body.update(read_initial_centers(job.initial_centers_path));
     create_job(make_job_target(options->job_id) + "/recluster", std::move(body), *options);
   });

@@ -102,8 +102,9 @@ LabelExportResult export_site_labels(const ExportOptions& options, const std::st
   check_labels_path(options.output_path);
   ApiClient client = options.client.create_site_client(options.site, stop_token);
   const std::string& site = options.get_labeled_site();
-  const Json report = client.send_request(
-      "GET", fmt::format("{}/report.json?site={}", make_job_target(options.job_id), encode_url_component(site)));
+  const Json report =
+      client.send_request("GET", fmt::format("{}/report.json?site={}&partition_limit=0",
+                                             make_job_target(options.job_id), encode_url_component(site)));
   check_argument(report.at("kind") == "assign",
                  "cannot export labels: job_id={0} has kind={1}, expected assign; run `coreset assign {0}` and export "
                  "the job that it prints",
@@ -122,6 +123,15 @@ LabelExportResult export_site_labels(const ExportOptions& options, const std::st
         client.send_bytes("GET", fmt::format("{}/sites/{}/holders/{}/labeling", make_job_target(options.job_id),
                                              encode_url_component(site), encode_url_component(options.site))));
   };
+  if (!options.operation_id.empty()) {
+    // While this host was frozen, another holder may have finished, and a later export may have written the output.
+    dependencies.check_before_replacement = [&] {
+      std::ignore = client.send_bytes(
+          "GET", fmt::format("/v1/datasets/{}/sites/{}/holders/{}/operations/{}", encode_url_component(request.dataset),
+                             encode_url_component(site), encode_url_component(options.site),
+                             encode_url_component(options.operation_id)));
+    };
+  }
   return export_store_labels(store, get_row_count(report, site), request, dependencies, stop_token);
 }
 

@@ -5,9 +5,9 @@
 #include <string>
 #include <vector>
 
+#include "api/job_json.h"
 #include "cli/coreset/client_options.h"
 #include "cli/coreset/label_file_export.h"
-#include "coordinator/api/api_json.h"
 #include "rpc/cluster_config.h"
 
 namespace coreset {
@@ -20,6 +20,8 @@ struct ExportOptions {
   std::string first_partition;
   std::string last_partition;
   std::filesystem::path output_path;
+  // Empty unless the export is part of an operation.
+  std::string operation_id;
 
   [[nodiscard]] const std::string& get_labeled_site() const { return replica_of.empty() ? site : replica_of; }
 };

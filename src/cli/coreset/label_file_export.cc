@@ -8,6 +8,7 @@
 #include <optional>
 
 #include "base/hash.h"
+#include "base/object_uri.h"
 #include "base/partition_order.h"
 #include "cli/coreset/run_input.h"
 #include "formats/arrow/parquet_writer.h"
@@ -28,7 +29,7 @@ struct PartitionRows {
 std::vector<PartitionRows> list_partitions(const proto::LabelHeader& header) {
   std::vector<PartitionRows> partitions;
   for (const auto& [partition, row_count] : std::views::zip(header.partitions(), header.partition_row_counts()))
-    partitions.push_back({std::string(partition.name()), row_count});
+    partitions.push_back({std::string(get_parent_partition(partition.name())), row_count});
   return partitions;
 }
 
@@ -112,7 +113,7 @@ class LabelExporter {
 
   // Returns the output's row count.
   std::uint64_t commit() {
-    writer_->commit();
+    writer_->commit(dependencies_.check_before_replacement);
     return written_row_count_;
   }
 
@@ -170,6 +171,9 @@ void check_labels_live(const LabelExportRequest& request, const std::string& sit
 }  // namespace
 
 void check_labels_path(const std::filesystem::path& path) {
+  check_argument(
+      normalize_location(path).native() == path.native() && (!is_object_uri(path) || is_object_uri(path.parent_path())),
+      "output={} is a bucket or a prefix, expected an object's URI", path.string());
   constexpr std::array kOtherExtensions = {".csv", ".tsv", ".json", ".npy", ".xlsx"};
   check_argument(!std::ranges::contains(kOtherExtensions, path.extension()),
                  "output={} has the extension of another format, but is written as Parquet; use .parquet",
@@ -177,7 +181,7 @@ void check_labels_path(const std::filesystem::path& path) {
 }
 
 void check_output_is_not_registered(const std::filesystem::path& output_path, const SegmentStore& store) {
-  if (!std::filesystem::exists(output_path)) return;
+  if (!is_object_uri(output_path) && !std::filesystem::exists(output_path)) return;
   for (const DatasetDirectory& dataset : store.list_directories()) {
     for (const DatasetListing listing = dataset.list_files();
          const auto object_id : std::views::keys(listing.objects)) {
@@ -207,8 +211,11 @@ LabelExportResult export_store_labels(SegmentStore& store, std::uint64_t site_ro
 
   // Outside the store, so that an export never extends the retention of labels.
   Runtime& runtime = get_system_runtime();
+  const std::filesystem::path temporary_prefix = is_object_uri(request.output_path)
+                                                     ? std::filesystem::temp_directory_path() / "coreset-labels"
+                                                     : request.output_path;
   const std::string temporary_directory =
-      fmt::format("{}.{:016x}.tmp", request.output_path.string(), runtime.generate_identifier());
+      fmt::format("{}.{:016x}.tmp", temporary_prefix.string(), runtime.generate_identifier());
   const boost::scope::scope_exit remove_temporary_directory([&] {
     std::error_code ignored_error;
     std::filesystem::remove_all(temporary_directory, ignored_error);

@@ -9,7 +9,7 @@
 #include <string>
 
 #include "proto/assign.pb.h"
-#include "storage/partitions/segment_store.h"
+#include "storage/store/segment_store.h"
 
 namespace coreset {
 
@@ -30,6 +30,8 @@ struct LabelExportRequest {
 struct LabelExportDependencies {
   // May be empty. Receives the share of the labels that have been read.
   std::function<void(double)> report_progress;
+  // May be empty. Throws to leave the output unchanged.
+  std::function<void()> check_before_replacement;
   // These two are only for export_store_labels. The second is called if the label file is missing or has an earlier
   // format.
   CatalogClientFactory open_catalog;

@@ -5,6 +5,7 @@
 
 #include "base/error.h"
 #include "formats/input_listing.h"
+#include "formats/input_tree.h"
 
 namespace coreset {
 namespace {
@@ -30,8 +31,7 @@ std::vector<PartitionFiles> list_partition_directories(std::span<const Path> pat
   std::vector<Path> directories;
   std::vector<Path> other_paths;
   for (const Path& path : paths) {
-    std::error_code error;
-    if (!std::filesystem::is_directory(path, error)) {
+    if (!is_input_directory(path)) {
       other_paths.push_back(path);
     } else if (!parse_directory_name(path).key.empty()) {
       directories.push_back(path);

@@ -5,10 +5,14 @@
 #include <numeric>
 #include <set>
 
+#include "base/matrix_operations.h"
 #include "cli/coreset/client_options.h"
 #include "cli/coreset/commands.h"
+#include "cli/coreset/fetch.h"
 #include "cli/coreset/label_file_export.h"
+#include "features/original_units.h"
 #include "formats/arrow/parquet_writer.h"
+#include "formats/npy.h"
 
 namespace coreset {
 namespace {
@@ -36,7 +40,26 @@ Counts subtract_counts(Counts counts, const Counts& subtrahends) {
   return counts;
 }
 
-std::vector<TableColumn> make_segment_columns(const Json& profile) {
+// Returns the centers of profile.json, or none, without the text of that document.
+Float64Matrix download_original_centers(ApiClient& client, const std::string& job_id) {
+  const Json report = client.send_request("GET", make_job_target(job_id) + "/" + kReportFile);
+  const bool is_standardized = !report.at("feature_mean").is_null();
+  if (is_standardized && report.at("parameters").at("metric") == "cosine") return {};
+  const std::size_t dimension = report.at("dimension");
+  const std::string header = make_npy_header("<f8", {report.at("center_count").get<std::uint64_t>(), dimension});
+  std::string bytes;
+  client.download(
+      make_job_target(job_id) + "/" + kCentersFile, [&] { bytes.clear(); },
+      [&](std::string_view chunk) { bytes += chunk; });
+  check_argument(bytes.starts_with(header), "cannot read {}: it lacks the shape that the report gives", kCentersFile);
+  Float64Matrix centers = parse_matrix<double>(std::string_view(bytes).substr(header.size()), dimension, kCentersFile);
+  if (is_standardized)
+    restore_original_units(report.at("feature_mean").get<Numbers>(), report.at("feature_scale").get<Numbers>(),
+                           centers);
+  return centers;
+}
+
+std::vector<TableColumn> make_segment_columns(const Json& profile, Float64MatrixView centers) {
   const Numbers row_counts = profile.at("row_counts");
   Counts labels(row_counts.size());
   std::ranges::iota(labels, 0);
@@ -58,16 +81,15 @@ std::vector<TableColumn> make_segment_columns(const Json& profile) {
     moved_out_counts.resize(labels.size());  // The comparison job may have more centers.
     columns.emplace_back("moved_out_count", std::move(moved_out_counts));
   }
-  const Json& centers = profile.at("centers");
   const Json& feature_names = profile.at("feature_names");
   std::set<std::string> names;
   for (const TableColumn& column : columns) names.insert(column.name);
-  for (std::size_t feature = 0; !centers.is_null() && feature < centers.at(0).size(); ++feature) {
+  for (std::size_t feature = 0; feature < centers.dimension; ++feature) {
     std::string name =
         feature_names.empty() ? fmt::format("feature_{}", feature) : feature_names.at(feature).get<std::string>();
     while (!names.insert(name).second) name.insert(0, "feature_");
-    Numbers values;
-    for (const Json& center : centers) values.push_back(center.at(feature));
+    Numbers values(centers.row_count);
+    for (std::size_t row = 0; row < values.size(); ++row) values[row] = centers.get_row(row)[feature];
     columns.emplace_back(std::move(name), std::move(values));
   }
   return columns;
@@ -82,13 +104,15 @@ void write_profile(const ProfileOptions& options) {
   check_argument(options.segments_path.empty() || options.moves_path.empty() ||
                      resolve_path(options.segments_path) != resolve_path(options.moves_path),
                  "--output and --moves-output are both {}, expected two files", options.segments_path.string());
-  const Json profile =
-      options.client.create_client().send_request("GET", make_job_target(options.job_id) + "/profile.json");
+  ApiClient client = options.client.create_client();
+  const Json profile = client.send_request("GET", make_job_target(options.job_id) + "/profile.json?include_centers=0");
   const Json& moves = profile.at("moves");
   check_argument(options.moves_path.empty() || !moves.is_null(),
                  "job_id={} counted no moves; run `coreset assign` with --compare-with", options.job_id);
   ParquetMetadata metadata = {{"coreset.job_id", options.job_id}};
-  write_table_parquet(options.segments_path, make_segment_columns(profile), metadata);
+  const std::vector<TableColumn> columns =
+      make_segment_columns(profile, download_original_centers(client, options.job_id));
+  write_table_parquet(options.segments_path, columns, metadata);
   if (options.moves_path.empty()) return;
   metadata["coreset.is_complete"] = moves.at("is_complete").dump();
   write_table_parquet(options.moves_path,

@@ -5,8 +5,8 @@
 #include <string>
 #include <string_view>
 
-#include "cli/coreset/api_client.h"
-#include "coordinator/api/api_json.h"
+#include "api/api_client.h"
+#include "api/job_json.h"
 
 namespace coreset {
 

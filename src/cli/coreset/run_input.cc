@@ -4,11 +4,13 @@
 #include <array>
 #include <ranges>
 
+#include <ranges>
 #include "base/error.h"
+#include "base/object_uri.h"
 #include "cli/coreset/fetch.h"
 #include "formats/arrow/input_checks.h"
 #include "formats/input_listing.h"
-#include "testbed/synthetic_export.h"
+#include "synthetic/synthetic_export.h"
 
 namespace coreset {
 namespace {
@@ -96,7 +98,8 @@ bool has_site_directories(const Path& path, const Path& output_directory) {
 
 }  // namespace
 
-RunInput scan_run_input(const std::vector<Path>& paths, const Path& output_directory) {
+RunInput scan_run_input(const std::vector<Path>& locations, const Path& output_directory) {
+  const std::vector paths(std::from_range, locations | std::views::transform(normalize_location));
   try {
     for (const Path& path : paths) check_holds_no_input(output_directory, path);
     RunInput input = paths.size() == 1 && has_site_directories(paths.front(), output_directory)
@@ -115,7 +118,8 @@ RunInput scan_run_input(const std::vector<Path>& paths, const Path& output_direc
 
 void check_output_is_not_input(const Path& output_path, const Path& input_path) {
   std::error_code ignored;
-  check_argument(!std::filesystem::equivalent(output_path, input_path, ignored),
+  const bool is_same_object = is_object_uri(output_path) && output_path == input_path;
+  check_argument(!is_same_object && !std::filesystem::equivalent(output_path, input_path, ignored),
                  "cannot write output={}: it is an input file; choose another path", output_path.string());
 }
 

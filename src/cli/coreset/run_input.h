@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "testbed/local_cluster.h"
+#include "local_cluster/local_cluster.h"
 
 namespace coreset {
 
@@ -24,7 +24,7 @@ struct RunInput {
 // Lists one directory of the layout INPUT/<region>/<site>/<files> by the rules of formats/input_listing.h. Any other
 // `paths` become the one site local/local. Skips `output_directory`. Throws kInvalidArgument if there is no input file,
 // or if one would be left out: beside the site directories, or in `output_directory`.
-[[nodiscard]] RunInput scan_run_input(const std::vector<std::filesystem::path>& paths,
+[[nodiscard]] RunInput scan_run_input(const std::vector<std::filesystem::path>& locations,
                                       const std::filesystem::path& output_directory);
 
 // Throws kInvalidArgument if both paths reach one file.

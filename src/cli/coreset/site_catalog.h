@@ -3,12 +3,12 @@
 #include <set>
 #include <string>
 
+#include "api/api_client.h"
 #include "base/message.h"
 #include "catalog/catalog_client.h"
-#include "cli/coreset/api_client.h"
 #include "migration/directory_import.h"
 #include "rpc/http.h"
-#include "storage/partitions/segment_store.h"
+#include "storage/store/segment_store.h"
 
 namespace coreset {
 

@@ -11,40 +11,63 @@
 #include "cli/coreset/label_export.h"
 #include "rpc/site_status.h"
 #include "site/site_paths.h"
+#include "storage/partitions/decoded_file.h"
 
 namespace coreset {
 namespace {
 
 ReaderOptions decode_reader_options(const proto::OperationParameters& parameters) {
-  return {.feature_columns = {std::from_range, parameters.feature_columns()},
-          .ignored_columns = {std::from_range, parameters.ignore_columns()},
-          .id_column = parameters.id_column(),
-          .weight_column = parameters.weight_column(),
-          .delimiter = parameters.delimiter().empty() ? std::nullopt : std::optional(parameters.delimiter().front()),
-          .has_decimal_comma = parameters.decimal_comma(),
-          .has_decimal_point = parameters.decimal_point(),
-          .has_header = parameters.has_header() ? std::optional(parameters.header()) : std::nullopt,
-          .skip_invalid_rows = parameters.skip_invalid_rows(),
-          .allow_precision_loss = parameters.allow_precision_loss()};
+  return {
+      .feature_columns = {std::from_range, parameters.feature_columns()},
+      .ignored_columns = {std::from_range, parameters.ignore_columns()},
+      .id_column = parameters.id_column(),
+      .weight_column = parameters.weight_column(),
+      .delimiter = parameters.delimiter().empty() ? std::nullopt : std::optional(parameters.delimiter().front()),
+      .has_decimal_comma = parameters.decimal_comma(),
+      .has_decimal_point = parameters.decimal_point(),
+      .has_header = parameters.has_header() ? std::optional(parameters.header()) : std::nullopt,
+      .skip_invalid_rows = parameters.skip_invalid_rows(),
+      .allow_precision_loss = parameters.allow_precision_loss(),
+      .table_columns = {std::from_range, parameters.table_columns() | std::views::transform(decode_column_mapping)}};
+}
+
+// A substitute uses the other site's paths, under its own roots.
+NodeConfig get_path_owner(NodeConfig node, const proto::SiteOperation& operation) {
+  if (!operation.replica_of().empty()) node.name = operation.replica_of();
+  return node;
 }
 
 void run_ingest(const ClusterConfig& config, const NodeConfig& site, const proto::SiteOperation& operation,
                 proto::SiteStatus& status) {
   const proto::OperationParameters& parameters = operation.parameters();
+  // The daemon opens a replaced disk within a second, and the leader repeats the command.
+  if (!open_site_store(config, site.name).has_daemon_marker()) {
+    throw Error(ErrorCode::kUnavailable, "site={} has not yet opened directory={}", site.name, site.directory.string());
+  }
+  const NodeConfig owner = get_path_owner(site, operation);
   std::vector<std::filesystem::path> paths;
-  for (const std::string& pattern : parameters.paths()) paths.push_back(resolve_input_path(site, pattern));
-  const SiteIngestOptions options{{.dataset = parameters.dataset(),
-                                   .should_replace = parameters.replace(),
-                                   .should_register = parameters.register_(),
-                                   .allows_empty_replacement = parameters.allow_empty(),
-                                   .key = parameters.key(),
-                                   .command_id = compute_digest(operation.operation_id()),
-                                   .base_index = operation.base_index(),
-                                   .reader = decode_reader_options(parameters)}};
+  for (const std::string& pattern : parameters.paths()) paths.push_back(resolve_input_path(owner, pattern));
+  std::vector<TableFile> table_files;
+  for (const proto::TableFile& file : parameters.table_files())
+    table_files.emplace_back(file.partition(), check_input_file(owner, file.path()), file.size_bytes());
+  SiteIngestOptions options{{.dataset = parameters.dataset(),
+                             .should_replace = parameters.replace(),
+                             .should_append = parameters.append(),
+                             .should_register = parameters.register_(),
+                             .allows_empty_replacement = parameters.allow_empty(),
+                             .table_id = parameters.table_id(),
+                             .key = parameters.key(),
+                             .command_id = compute_digest(operation.operation_id()),
+                             .base_index = operation.base_index(),
+                             .reader = decode_reader_options(parameters)}};
+  options.replica_of = operation.replica_of();
+  if (parameters.has_if_version()) options.if_version = parameters.if_version();
   ApiClient client(config, {.keeps_connections = false, .site = site.name});
   const IngestReport report =
-      ingest_paths(config, client, site.name, paths,
-                   parameters.has_partition() ? std::optional(parameters.partition()) : std::nullopt, options);
+      parameters.has_table_id()
+          ? ingest_table(config, client, site.name, table_files, options)
+          : ingest_paths(config, client, site.name, paths,
+                         parameters.has_partition() ? std::optional(parameters.partition()) : std::nullopt, options);
   status.set_added_row_count(sum_rows(report.outcome.added_partitions()));
   status.set_removed_row_count(sum_rows(report.outcome.removed_partitions()));
   status.set_skipped_row_count(report.skipped_row_count);
@@ -67,13 +90,15 @@ proto::SiteStatus run_site_operation(const std::filesystem::path& config_path, c
                    proto::OperationKind_Name(operation.kind()));
     const proto::OperationParameters& parameters = operation.parameters();
     // GCC 15 destroys a nested aggregate twice if a later initializer throws.
-    const std::filesystem::path output_path = prepare_output_path(site, parameters.output());
+    const std::filesystem::path output_path = prepare_output_path(get_path_owner(site, operation), parameters.output());
     const ExportOptions options{.client = {.config_path = config_path},
                                 .job_id = parameters.job_id(),
                                 .site = site_name,
+                                .replica_of = operation.replica_of(),
                                 .first_partition = parameters.first_partition(),
                                 .last_partition = parameters.last_partition(),
-                                .output_path = output_path};
+                                .output_path = output_path,
+                                .operation_id = operation.operation_id()};
     status.set_label_count(export_site_labels(options, {}).row_count);
     return status;
   } catch (const Error& error) {

@@ -1,4 +1,5 @@
 #include <malloc.h>
+#include <spdlog/cfg/env.h>
 #include <spdlog/spdlog.h>
 
 #include <CLI/CLI.hpp>
@@ -10,6 +11,7 @@
 #include <tuple>
 
 #include "base/free_memory.h"
+#include "base/memory_limit.h"
 #include "base/parallel.h"
 #include "cli/coreset/interrupt.h"
 #include "cli/coresetd/json_log.h"
@@ -27,8 +29,9 @@
 #include "rpc/tls_transport.h"
 #include "site/operation_runner.h"
 #include "site/site_service.h"
-#include "storage/partitions/segment_store.h"
-#include "testbed/synthetic_source.h"
+#include "storage/store/scrubber.h"
+#include "storage/store/segment_store.h"
+#include "synthetic/synthetic_source.h"
 
 namespace coreset {
 namespace {
@@ -60,6 +63,7 @@ void wait_for_shutdown(const NodeConfig& node, const std::function<void()>& expi
 }
 
 void run_site(ClusterConfig config, const std::filesystem::path& config_path, const NodeConfig& node) {
+  set_object_store_provider(get_object_store_in_module);
   SegmentStore store(get_system_file_system(), node.directory, node.name, get_system_runtime(),
                      {.open_row_source = &open_synthetic_source,
                       .open_row_reader = &open_row_reader_in_module,
@@ -68,7 +72,9 @@ void run_site(ClusterConfig config, const std::filesystem::path& config_path, co
   try_create_daemon_marker(store);
   OperationRunner operations({std::filesystem::read_symlink("/proc/self/exe").replace_filename("coreset"),
                               "site-operation", "--config=" + config_path.string(), "--site=" + node.name});
-  SiteService service(store, get_system_runtime(), make_node_catalog_factory(config_path, node.name), &operations);
+  const CatalogClientFactory open_catalog = make_node_catalog_factory(config_path, node.name);
+  Scrubber scrubber(store, get_system_runtime(), open_catalog);
+  SiteService service(store, get_system_runtime(), open_catalog, &operations, &scrubber);
   const RpcServer server(
       config, node, add_probe_handler(config, node, nullptr, std::bind_front(&SiteService::handle_request, &service)));
   // Parsing a large cluster's configuration takes more memory than the rest of an idle site.
@@ -76,6 +82,7 @@ void run_site(ClusterConfig config, const std::filesystem::path& config_path, co
   release_free_memory();
   const std::jthread synchronizer(
       [&](const std::stop_token& stop_token) { run_store_synchronization(store, config_path, stop_token); });
+  const std::jthread scanner([&](const std::stop_token& stop_token) { scrubber.run_scans(stop_token); });
   wait_for_shutdown(node, [&] {
     service.expire_sessions();
     operations.expire_operations();
@@ -102,11 +109,12 @@ LogFile open_log_file(const std::filesystem::path& config_path, const NodeConfig
 }
 
 void run_relay(const ClusterConfig& config, const std::filesystem::path& config_path, const NodeConfig& node) {
+  set_memory_limit(config.limits.relay_memory_bytes, get_relay_directory(config_path, node));
   TlsTransport transport(config, node);
   LogFile log_file = open_log_file(config_path, node);
   SliceStore slice_store(
       get_system_file_system(), get_relay_directory(config_path, node) / "slices",
-      {.max_size_bytes = config.limits.relay_store_bytes, .max_memory_bytes = config.limits.relay_memory_bytes / 2});
+      {.max_size_bytes = config.limits.relay_store_bytes, .max_memory_bytes = config.limits.relay_memory_bytes});
   SessionMarks session_marks(get_system_file_system(), get_relay_directory(config_path, node));
   RelayService service(transport, get_system_runtime(), &log_file, &slice_store, &session_marks);
   const RpcServer server(
@@ -116,6 +124,9 @@ void run_relay(const ClusterConfig& config, const std::filesystem::path& config_
 }
 
 void run_coordinator(const ClusterConfig& config, const NodeConfig& node) {
+  const std::filesystem::path& sqlite_path = config.job_store.sqlite_path;
+  set_memory_limit(config.limits.coordinator_memory_bytes,
+                   sqlite_path.empty() ? "/var/tmp" : std::filesystem::absolute(sqlite_path).parent_path());
   // A second instance of a running coordinator must fail before it competes for the lease.
   const FileDescriptor port_reservation = bind_socket(node.listen_address);
   TlsTransport transport(config, node);
@@ -143,6 +154,7 @@ void run_node(const DaemonOptions& options) {
   // A closed log pipe must not end the node.
   static_cast<void>(std::signal(SIGPIPE, SIG_IGN));
   enable_json_log(std::string(get_role_name(options.role)), options.node_name);
+  spdlog::cfg::load_env_levels();
   raise_descriptor_limit();
   ClusterConfig config = load_cluster_config(options.config_path);
   const NodeConfig node = config.get_node(options.role, options.node_name);

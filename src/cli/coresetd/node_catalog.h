@@ -5,7 +5,7 @@
 #include <stop_token>
 #include <string>
 
-#include "storage/partitions/segment_store.h"
+#include "storage/store/segment_store.h"
 
 namespace coreset {
 

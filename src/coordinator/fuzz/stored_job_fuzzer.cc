@@ -5,10 +5,10 @@
 #include "base/fuzz_input.h"
 #include "base/message.h"
 #include "base/message_mutation.h"
-#include "coordinator/api/profile_route.h"
-#include "coordinator/results/result_reader.h"
 #include "coordinator/results/stored_centers.h"
+#include "coordinator/results/stored_coreset.h"
 #include "coordinator/results/stored_parts.h"
+#include "coordinator/routes/profile_route.h"
 #include "coordinator/steps/assign_step.h"
 #include "coordinator/testing/memory_job_context.h"
 #include "job_store/lease.h"
@@ -72,7 +72,7 @@ void read_coreset(BlobReader& blobs) {
     check_invariant(row_count == weight_count);
   }
   check_invariant(row_count == reader->get_row_count());
-  const WeightedPoints sample = reader->read_sample(0, 0.1);
+  const WeightedRows sample = reader->read_sample(0, 0.1);
   check_invariant(sample.points.get_row_count() == sample.weights.size());
 }
 

@@ -63,7 +63,7 @@ Leadership LeaderElection::get_leadership() const {
   if (state->lease.epoch) {
     const bool has_expired = !state->lease.is_sole_writer && runtime_.get_monotonic_time() >= state->lease_expiry_time;
     leadership.log_error = state->log_error;
-    if (has_expired || !state->term || state->term->get_lifecycle().is_stopped() || state->log->is_fenced())
+    if (has_expired || !state->term || state->term->get_jobs().lifecycle.is_stopped() || state->log->is_fenced())
       return leadership;
     leadership.term = state->term;
     leadership.log = state->log;
@@ -115,7 +115,7 @@ void LeaderElection::update_lease() {
 void LeaderElection::update_term() {
   const std::scoped_lock lock(term_mutex_);
   if (const State state = *state_.lock();
-      (state.log && state.log->is_fenced()) || (state.term && state.term->get_lifecycle().is_stopped())) {
+      (state.log && state.log->is_fenced()) || (state.term && state.term->get_jobs().lifecycle.is_stopped())) {
     end_term();
   }
   State state = *state_.lock();
@@ -135,9 +135,9 @@ void LeaderElection::update_term() {
     state_.lock()->term = state.term;
     if (state.log->is_fenced()) return state.term->stop();
   }
-  state.term->get_lifecycle().load_jobs();
-  state.term->get_lifecycle().delete_expired_jobs();
-  state.term->get_lifecycle().purge_deleted_jobs();
+  state.term->get_jobs().lifecycle.load_jobs();
+  state.term->get_jobs().deleter.delete_expired_jobs();
+  state.term->get_jobs().deleter.purge_deleted_jobs();
   if (config_.coordinators.size() > 1) check_service(monitor_.find_service_defect(false).value_or(""));
   database_.reserve_space();
 }

@@ -26,10 +26,14 @@ LeaderTerm::LeaderTerm(const ClusterConfig& config, Database& database, std::uin
       runtime_(runtime),
       store_(database, epoch),
       catalog_(*log_),
-      lifecycle_(
+      jobs_(
           config, store_, catalog_, transport, runtime, [this] { notify_change(); }, std::move(list_entry_links)),
-      catalog_operations_(config, catalog_, store_, lifecycle_, runtime),
-      operations_(config, {database, epoch}, catalog_, transport, runtime) {
+      catalog_operations_(config, catalog_, store_, jobs_, runtime),
+      operations_(config, {database, epoch}, catalog_, transport, runtime),
+      copy_manager_(
+          config, epoch,
+          {catalog_, transport, runtime, [&config, &transport] { return probe_nodes(config, transport, true); },
+           [this] { return jobs_.lifecycle.list_unreleased_job_ids(); }}) {
   import_job_store({database, epoch}, catalog_, config.job_store.sqlite_path);
   catalog_operations_.recover_jobs();
   operations_.resume_operations();
@@ -39,6 +43,7 @@ LeaderTerm::LeaderTerm(const ClusterConfig& config, Database& database, std::uin
   });
   maintainer_ =
       std::jthread([this](const std::stop_token& stop_token) { catalog_operations_.maintain_jobs(stop_token); });
+  copier_ = std::jthread([this](const std::stop_token& stop_token) { copy_manager_.maintain_copies(stop_token); });
 }
 
 LeaderTerm::~LeaderTerm() { stop(); }
@@ -63,27 +68,28 @@ proto::JobRecord LeaderTerm::wait_for_job(const std::string& job_id, Millisecond
   const Clock::time_point deadline = Clock::now() + timeout;
   while (true) {
     const std::uint64_t change_count = get_change_count();
-    proto::JobRecord record = lifecycle_.get_job(job_id);
-    if (is_final_state(record.state()) || lifecycle_.is_stopped() || Clock::now() >= deadline) return record;
+    proto::JobRecord record = jobs_.lifecycle.get_job(job_id);
+    if (is_final_state(record.state()) || jobs_.lifecycle.is_stopped() || Clock::now() >= deadline) return record;
     wait_for_change(change_count, deadline);
   }
 }
 
 void LeaderTerm::run_scheduler() {
   std::vector<std::shared_future<void>> stages;
-  for (std::uint64_t change_count = get_change_count(); !lifecycle_.is_stopped(); change_count = get_change_count()) {
+  for (std::uint64_t change_count = get_change_count(); !jobs_.lifecycle.is_stopped();
+       change_count = get_change_count()) {
     std::erase_if(stages,
                   [](const auto& stage) { return stage.wait_for(Milliseconds(0)) == std::future_status::ready; });
     try {
       // A job that is listed again before its task has claimed it gets a second task, which returns at once.
-      for (const std::string& job_id : lifecycle_.list_ready_jobs()) {
-        stages.push_back(runtime_.start_task([this, job_id] { lifecycle_.advance_job(job_id); }));
+      for (const std::string& job_id : jobs_.scheduler.list_ready_jobs()) {
+        stages.push_back(runtime_.start_task([this, job_id] { jobs_.scheduler.advance_job(job_id); }));
       }
     } catch (const std::system_error& error) {
       spdlog::error("cannot start a thread for a job: {}", error.what());
     }
     wait_for_change(change_count,
-                    Clock::now() + (lifecycle_.has_unreleased_jobs() ? kReleaseCheckInterval : kIdleInterval));
+                    Clock::now() + (jobs_.lifecycle.has_unreleased_jobs() ? kReleaseCheckInterval : kIdleInterval));
   }
   for (const auto& stage : stages) stage.wait();
 }

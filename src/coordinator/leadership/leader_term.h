@@ -6,13 +6,14 @@
 #include <mutex>
 #include <thread>
 
+#include "coordinator/copies/copy_manager.h"
 #include "coordinator/lifecycle/catalog_operations.h"
-#include "coordinator/lifecycle/job_lifecycle.h"
+#include "coordinator/lifecycle/job_services.h"
 #include "coordinator/operations/operation_manager.h"
 
 namespace coreset {
 
-// One epoch of leadership: drives a JobLifecycle with a thread per stage in progress. Thread-safe.
+// One epoch of leadership: drives a JobScheduler with a thread per stage in progress. Thread-safe.
 class LeaderTerm {
  public:
   // Replays `log`, brings the job store in line with it, and resumes the unreleased jobs. The references must outlive
@@ -25,18 +26,20 @@ class LeaderTerm {
   [[nodiscard]] JobStore& get_store() { return store_; }
   [[nodiscard]] CatalogLeader& get_catalog() { return catalog_; }
   [[nodiscard]] CatalogOperations& get_catalog_operations() { return catalog_operations_; }
-  [[nodiscard]] JobLifecycle& get_lifecycle() { return lifecycle_; }
+  [[nodiscard]] JobServices& get_jobs() { return jobs_; }
   [[nodiscard]] OperationManager& get_operations() { return operations_; }
+  [[nodiscard]] const CopyManager& get_copy_manager() const { return copy_manager_; }
 
   // Returns the job as soon as its state is final, and otherwise after `timeout` or when the term ends.
   [[nodiscard]] proto::JobRecord wait_for_job(const std::string& job_id, Milliseconds timeout);
 
   // Interrupts the jobs and the calls of wait_for_job.
   void stop() {
-    lifecycle_.stop();
+    jobs_.lifecycle.stop();
     operations_.stop();
     notifier_.request_stop();
     maintainer_.request_stop();
+    copier_.request_stop();
   }
 
  private:
@@ -53,12 +56,14 @@ class LeaderTerm {
   std::uint64_t change_count_ = 0;
   JobStore store_;
   CatalogLeader catalog_;
-  JobLifecycle lifecycle_;
+  JobServices jobs_;
   CatalogOperations catalog_operations_;
   OperationManager operations_;
+  CopyManager copy_manager_;
   std::jthread scheduler_;
   std::jthread notifier_;
   std::jthread maintainer_;
+  std::jthread copier_;
 };
 
 }  // namespace coreset

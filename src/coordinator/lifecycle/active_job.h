@@ -4,15 +4,15 @@
 #include <mutex>
 #include <stop_token>
 
-#include "algorithm/plan/budget.h"
-#include "coordinator/lifecycle/job_lifecycle.h"
+#include "algorithm/budget/budget.h"
+#include "coordinator/admission/job_admission.h"
 #include "coordinator/lifecycle/stored_job_context.h"
 #include "coordinator/steps/job_runner.h"
 
 namespace coreset {
 
-// The in-memory state of an unreleased job. Private to the source files of JobLifecycle.
-struct JobLifecycle::ActiveJob {
+// The in-memory state of an unreleased job.
+struct ActiveJob {
   ActiveJob(JobStore& store, Runtime& runtime, const proto::JobSpecification& specification)
       : job_id(specification.job_id()), context(store, runtime, specification, stop_source.get_token()) {}
 
@@ -40,20 +40,27 @@ struct JobLifecycle::ActiveJob {
     return progress;
   }
 
+  // Requires the lock of JobLifecycle::lock_active_jobs. `size` is that of `record`.
+  void set_size(const JobSize& size);
+
   const std::string job_id;
   // Signaled when the job is cancelled or the life cycle stops.
   std::stop_source stop_source;
   StoredJobContext context;
 
-  // JobLifecycle::mutex_ guards these fields.
+  // The lock of JobLifecycle::lock_active_jobs guards these fields.
   proto::JobRecord record;
   MemoryEstimate memory;
+  // Estimated. Decides which jobs count as short.
+  double computation_seconds = 0;
   // Set once the job has reserved the memory of its reservoirs. See JobRecord.
   std::vector<double> region_shares;
   // Whether a call of advance_job is working on the job.
   bool is_advancing = false;
   // Whether the job counts against the limits: from leaving the queue to the end of its first release attempt.
   bool is_admitted = false;
+  // Whether it was admitted to the slot for short jobs.
+  bool has_short_slot = false;
   // On the monotonic clock.
   Milliseconds next_release_time = Milliseconds::min();
   Milliseconds release_delay{1000};

@@ -7,7 +7,9 @@
 #include <ranges>
 
 #include "base/error.h"
+#include "base/hash.h"
 #include "coordinator/lifecycle/notification_call.h"
+#include "coordinator/lifecycle/plan_lineage.h"
 
 namespace coreset {
 namespace {
@@ -17,6 +19,21 @@ constexpr Milliseconds kPollInterval{10};
 constexpr Milliseconds kMaxWaitTime{3000};
 
 }  // namespace
+
+proto::CacheRetention compute_cache_retention(const LeaderContext& leader) {
+  const Locked<JobIndex> job_index = leader.lifecycle.lock_partial_job_index();
+  const auto state = leader.catalog.read_state();
+  proto::CacheRetention retention;
+  retention.set_epoch(leader.store.get_epoch());
+  retention.set_catalog_index(state->get_index());
+  for (const std::string& job_id : list_retained_jobs(*state, *job_index)) {
+    retention.add_job_checksums(compute_checksum(job_id));
+    for (const std::string& source_job_id : list_recent_plan_sources(*job_index, job_id)) {
+      retention.add_plan_source_checksums(compute_checksum(source_job_id));
+    }
+  }
+  return retention;
+}
 
 std::uint64_t get_purge_index(const SiteState& site) {
   std::uint64_t index = 0;

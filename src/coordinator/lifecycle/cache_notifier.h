@@ -11,6 +11,7 @@
 #include "base/guarded.h"
 #include "base/runtime.h"
 #include "catalog/catalog_leader.h"
+#include "coordinator/lifecycle/leader_context.h"
 #include "proto/pin.pb.h"
 #include "rpc/cluster_config.h"
 #include "rpc/transport.h"
@@ -19,6 +20,9 @@ namespace coreset {
 
 // Returns the index of the entry that last purged rows of the site, or 0.
 [[nodiscard]] std::uint64_t get_purge_index(const SiteState& site);
+
+// Returns the jobs for which nodes may keep data now.
+[[nodiscard]] proto::CacheRetention compute_cache_retention(const LeaderContext& leader);
 
 // After a purge, sends the retention to every configured relay, and through them to every site, until each has
 // confirmed it. Confirmations are not stored, so each leader asks all nodes once if the catalog has any purge.

@@ -1,12 +1,13 @@
 #include "coordinator/lifecycle/cached_jobs.h"
 
 #include <algorithm>
-#include <limits>
 
 namespace coreset {
 namespace {
 
 constexpr std::size_t kMaxUnfinishedJobCount = 2;
+// A job without a similar one would otherwise read every record of its dataset.
+constexpr std::int64_t kMaxCandidateJobCount = 64;
 
 // Only jobs with the same keys and units can have the same quantized rows.
 bool has_same_rows(const proto::JobParameters& left, const proto::JobParameters& right) {
@@ -23,7 +24,7 @@ std::vector<proto::JobRecord> list_cached_jobs(JobStore& store, const proto::Job
   };
   std::vector<proto::JobRecord> candidates;
   for (const std::string& job_id :
-       store.list_jobs_with_blobs(parameters.dataset(), kCachedBlobPrefix, std::numeric_limits<std::int64_t>::max())) {
+       store.list_jobs_with_blobs(parameters.dataset(), kCachedBlobPrefix, kMaxCandidateJobCount)) {
     proto::JobRecord job = store.get_job(job_id);
     if (is_final_state(job.state()) && !job.is_deleted() &&
         has_same_rows(job.specification().parameters(), parameters)) {

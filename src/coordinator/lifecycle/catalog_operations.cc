@@ -5,10 +5,10 @@
 #include <algorithm>
 #include <ranges>
 
+#include "algorithm/plan/algorithm_version.h"
 #include "catalog/commands/catalog_plans.h"
 #include "catalog/state/catalog_queries.h"
-#include "coordinator/lifecycle/site_location.h"
-#include "coordinator/steps/job_runner.h"
+#include "coordinator/admission/site_location.h"
 
 namespace coreset {
 namespace {
@@ -49,19 +49,50 @@ proto::JobRecord make_lost_record(const JobPin& pin) {
   return record;
 }
 
+// Throws kNotFound unless the catalog keeps the partitions of an unfinished job that has selected them.
+void check_pin_live(const CatalogState& state, const proto::JobRecord& record) {
+  if (record.specification().parameters().kind() == proto::JOB_KIND_RECLUSTER) return;
+  const JobPin* pin = state.find_job(record.specification().job_id());
+  if (pin == nullptr && record.state() == proto::JOB_STATE_PINNING) return;
+  if (pin == nullptr || pin->is_released) {
+    throw Error(ErrorCode::kNotFound,
+                "the catalog does not keep the job's partitions, since the job had ended before a restore, or its pin "
+                "was lost; submit a new job");
+  }
+  for (const JobPin::Selection& selection : pin->selections) {
+    check_partitions_live(*selection.site, selection.site->list_partitions(*selection.runs));
+  }
+}
+
+// Refuses each unfinished job of `dataset` whose pin no longer keeps its partitions.
+void refuse_jobs_with_dead_partitions(JobLifecycle& lifecycle, CatalogLeader& catalog, const std::string& dataset) {
+  lifecycle.check_unfinished_jobs([&](const proto::JobRecord& record) {
+    if (record.specification().parameters().dataset() == dataset) check_pin_live(*catalog.read_state(), record);
+  });
+}
+
+// Returns the dataset's jobs that are not deleted, newest first.
+std::vector<JobSummary> list_dataset_jobs(JobLifecycle& lifecycle, const std::string& dataset) {
+  std::vector<JobSummary> jobs;
+  for (const auto index = lifecycle.lock_job_index(); const JobSummary* job : index->list_jobs()) {
+    if (job->dataset == dataset && !job->is_deleted) jobs.push_back(*job);
+  }
+  return jobs;
+}
+
 }  // namespace
 
 CatalogOperations::CatalogOperations(const ClusterConfig& config, CatalogLeader& catalog, JobStore& store,
-                                     JobLifecycle& lifecycle, Runtime& runtime)
+                                     JobServices& jobs, Runtime& runtime)
     : config_(config),
       node_names_(std::from_range, locate_nodes(config) | std::views::keys),
       catalog_(catalog),
       store_(store),
-      lifecycle_(lifecycle),
+      jobs_(jobs),
       runtime_(runtime) {}
 
 void CatalogOperations::recover_jobs() {
-  lifecycle_.load_jobs();
+  jobs_.lifecycle.load_jobs();
   const std::set<std::string> stored_job_ids = store_.list_job_ids();
   std::vector<std::string> deleted_job_ids;
   std::vector<proto::JobRecord> lost_jobs;
@@ -70,7 +101,7 @@ void CatalogOperations::recover_jobs() {
     if (pin.is_deleted && is_stored) deleted_job_ids.push_back(pin.job_id);
     if (!pin.is_deleted && !is_stored) lost_jobs.push_back(make_lost_record(pin));
   }
-  for (const std::string& job_id : deleted_job_ids) lifecycle_.mark_job_deleted(job_id);
+  for (const std::string& job_id : deleted_job_ids) jobs_.deleter.mark_job_deleted(job_id);
   std::ranges::sort(lost_jobs, {}, &proto::JobRecord::submit_unix_ms);
   // Their pins last for the retention period, since a newer backup may still be restored.
   for (const proto::JobRecord& record : lost_jobs) {
@@ -81,7 +112,7 @@ void CatalogOperations::recover_jobs() {
   for (const proto::JobRecord& record : store_.list_unreleased_jobs()) {
     datasets.insert(record.specification().parameters().dataset());
   }
-  for (const std::string& dataset : datasets) lifecycle_.refuse_jobs_with_dead_partitions(dataset);
+  for (const std::string& dataset : datasets) refuse_jobs_with_dead_partitions(jobs_.lifecycle, catalog_, dataset);
   enforce_all_revocations();
 }
 
@@ -112,7 +143,7 @@ std::vector<std::string> CatalogOperations::retire_site(const std::string& datas
   });
   spdlog::warn("an operator retired site={} from dataset={} (purge={})", site, dataset, should_purge);
   std::vector<std::string> job_ids = list_affected_jobs(dataset, site);
-  if (should_purge) lifecycle_.get_cache_notifier().wait_for_relays();
+  if (should_purge) jobs_.cache_notifier.wait_for_relays();
   return job_ids;
 }
 
@@ -123,6 +154,37 @@ void CatalogOperations::return_site(const std::string& dataset, const std::strin
   spdlog::warn("an operator returned site={} to dataset={}", site, dataset);
 }
 
+std::vector<std::string> CatalogOperations::delete_dataset(const std::string& dataset, bool should_delete_jobs) {
+  std::vector<std::string> job_ids;
+  for (const JobSummary& job : list_dataset_jobs(jobs_.lifecycle, dataset)) {
+    if (!is_final_state(job.state)) {
+      throw Error(ErrorCode::kConflict,
+                  "cannot delete dataset={:?}: job_id={} is unfinished; wait for it, or cancel it", dataset,
+                  job.job_id);
+    }
+    job_ids.push_back(job.job_id);
+  }
+  catalog_.commit_entry([&](const CatalogState& state) {
+    if (!state.get_datasets().contains(dataset))
+      throw Error(ErrorCode::kNotFound, "dataset={:?} does not exist", dataset);
+    proto::CatalogEntry entry = plan_dataset_deletion(state, dataset, runtime_.get_unix_time().count());
+    for (const std::string& job_id : job_ids) {
+      entry.MergeFrom(should_delete_jobs ? plan_job_deletion(state, job_id) : plan_job_release(state, job_id));
+    }
+    return entry;
+  });
+  spdlog::warn("an operator deleted dataset={} (delete_jobs={})", dataset, should_delete_jobs);
+  // A job that has pinned the rows meanwhile is refused.
+  enforce_revocations(dataset);
+  for (const std::string& job_id : job_ids) {
+    if (should_delete_jobs) jobs_.deleter.mark_job_deleted(job_id);
+  }
+  jobs_.deleter.request_purge();
+  jobs_.deleter.purge_deleted_jobs();
+  jobs_.cache_notifier.wait_for_relays();
+  return job_ids;
+}
+
 std::vector<std::string> CatalogOperations::list_affected_jobs(const std::string& dataset, const std::string& site) {
   const std::vector<std::string> locked_job_ids = enforce_revocations(dataset);
   auto state = catalog_.read_state();
@@ -130,7 +192,7 @@ std::vector<std::string> CatalogOperations::list_affected_jobs(const std::string
   if (entry == nullptr || std::ranges::none_of(entry->partitions, &PartitionState::is_purged)) return {};
   const std::set<std::string> reader_job_ids(std::from_range, list_jobs_with_purged_rows(*state, *entry));
   state.unlock();
-  std::vector<std::string> job_ids = lifecycle_.list_jobs_with_samples(dataset, reader_job_ids);
+  std::vector<std::string> job_ids = jobs_.lifecycle.lock_job_index()->list_jobs_with_samples(dataset, reader_job_ids);
   job_ids.append_range(locked_job_ids);
   return job_ids;
 }
@@ -140,8 +202,8 @@ std::vector<std::string> CatalogOperations::list_pending_relays(const std::strin
   const SiteState* entry = state->find_site(dataset, site);
   const std::uint64_t purge_index = entry == nullptr ? 0 : get_purge_index(*entry);
   state.unlock();
-  lifecycle_.get_cache_notifier().wait_for_relays();
-  return lifecycle_.get_cache_notifier().list_pending_relays(purge_index);
+  jobs_.cache_notifier.wait_for_relays();
+  return jobs_.cache_notifier.list_pending_relays(purge_index);
 }
 
 std::vector<std::string> CatalogOperations::enforce_revocations(const std::string& dataset) {
@@ -149,7 +211,7 @@ std::vector<std::string> CatalogOperations::enforce_revocations(const std::strin
   Enforcement& enforcement = (*enforcements)[dataset];
   const std::size_t count = count_revoked_partitions(catalog_.read_state()->get_dataset(dataset));
   if (count == enforcement.revoked_partition_count && enforcement.locked_job_ids.empty()) return {};
-  lifecycle_.refuse_jobs_with_dead_partitions(dataset);
+  refuse_jobs_with_dead_partitions(jobs_.lifecycle, catalog_, dataset);
   enforcement = {count, store_.delete_cached_blobs(dataset, [&](const std::string& job_id) {
                    return may_have_purged_rows(*catalog_.read_state(), job_id);
                  })};
@@ -170,7 +232,7 @@ void CatalogOperations::release_expired_jobs() {
   }
   std::erase_if(job_ids, [&](const std::string& job_id) {
     if (!finish_unix_times_.contains(job_id)) {
-      const proto::JobRecord record = lifecycle_.get_record(job_id);
+      const proto::JobRecord record = jobs_.lifecycle.get_record(job_id);
       if (!is_final_state(record.state())) return true;
       finish_unix_times_[job_id] = Milliseconds(record.finish_unix_ms());
     }
@@ -190,7 +252,7 @@ void CatalogOperations::maintain_jobs(const std::stop_token& stop_token) {
   bool has_dropped_tables = false;
   for (Milliseconds interval = kMaintenanceInterval; !stop_token.stop_requested();) {
     try {
-      lifecycle_.get_cache_notifier().start_calls();
+      jobs_.cache_notifier.start_calls();
       if (const std::uint64_t index = catalog_.read_state()->get_index(); index != enforced_index) {
         enforce_all_revocations();
         enforced_index = index;

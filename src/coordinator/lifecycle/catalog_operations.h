@@ -8,7 +8,7 @@
 
 #include "base/guarded.h"
 #include "catalog/catalog_leader.h"
-#include "coordinator/lifecycle/job_lifecycle.h"
+#include "coordinator/lifecycle/job_services.h"
 
 namespace coreset {
 
@@ -16,7 +16,7 @@ namespace coreset {
 class CatalogOperations {
  public:
   // The references must outlive the object.
-  CatalogOperations(const ClusterConfig& config, CatalogLeader& catalog, JobStore& store, JobLifecycle& lifecycle,
+  CatalogOperations(const ClusterConfig& config, CatalogLeader& catalog, JobStore& store, JobServices& jobs,
                     Runtime& runtime);
 
   // Loads the jobs, and repeats in the job store what the log has and a restore may have undone: it deletes jobs,
@@ -31,6 +31,9 @@ class CatalogOperations {
   // Returns the stored jobs that may hold samples of the site's purged rows.
   std::vector<std::string> retire_site(const std::string& dataset, const std::string& site, bool should_purge);
   void return_site(const std::string& dataset, const std::string& site);
+  // Purges all of the dataset's rows, in one entry with the deletion of its jobs if `should_delete_jobs`. Returns its
+  // stored jobs. Idempotent. Throws kConflict while one of them is unfinished, and kNotFound for an unknown dataset.
+  std::vector<std::string> delete_dataset(const std::string& dataset, bool should_delete_jobs);
 
   // Commits a release of each ended job whose retention_days have passed. Not thread-safe.
   void release_expired_jobs();
@@ -57,7 +60,7 @@ class CatalogOperations {
   const std::set<std::string, std::less<>> node_names_;
   CatalogLeader& catalog_;
   JobStore& store_;
-  JobLifecycle& lifecycle_;
+  JobServices& jobs_;
   Runtime& runtime_;
   // By dataset. Locked during an enforcement.
   Guarded<std::map<std::string, Enforcement>> enforcements_;

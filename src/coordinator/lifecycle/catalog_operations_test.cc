@@ -34,7 +34,7 @@ class CatalogOperationsTest : public JobLifecycleTest {
 
   std::string queue_job() {
     std::string job_id = submit_job();
-    lifecycle->advance_job(job_id);
+    jobs->scheduler.advance_job(job_id);
     return job_id;
   }
 
@@ -42,7 +42,7 @@ class CatalogOperationsTest : public JobLifecycleTest {
   std::string cache_rows() {
     std::string job_id = queue_job();
     store->store_blob(job_id, "coreset/0", "rows");
-    lifecycle->cancel_job(job_id);
+    jobs->lifecycle.cancel_job(job_id);
     run_jobs();
     return job_id;
   }
@@ -60,21 +60,21 @@ TEST_F(CatalogOperationsTest, PinKeepsADroppedPartitionUntilTheRetentionAfterThe
   proto::JobParameters parameters = make_parameters();
   parameters.set_allow_empty_sites(true);
   const std::string job_id = submit_job(parameters);
-  lifecycle->advance_job(job_id);
+  jobs->scheduler.advance_job(job_id);
   cluster.drop_partition("west/0", "day", false);
   runtime.sleep_for(std::chrono::days(2), {});
   operations->release_expired_jobs();
   run_jobs();
-  EXPECT_EQ(lifecycle->get_job(job_id).result().point_count(), 4 * kSiteRowCount + 7);
+  EXPECT_EQ(jobs->lifecycle.get_job(job_id).result().point_count(), 4 * kSiteRowCount + 7);
   operations->release_expired_jobs();
   EXPECT_EQ(count_pins(), 1);
 
   runtime.sleep_for(std::chrono::days(1), {});
   operations->release_expired_jobs();
   EXPECT_EQ(count_pins(), 0);
-  const std::string rerun_id = lifecycle->rerun_job(job_id, "").specification().job_id();
+  const std::string rerun_id = jobs->submitter.rerun_job(job_id, "").specification().job_id();
   run_jobs();
-  EXPECT_THAT(lifecycle->get_job(rerun_id).error_message(), HasSubstr("partition=day of site=west/0"));
+  EXPECT_THAT(jobs->lifecycle.get_job(rerun_id).error_message(), HasSubstr("partition=day of site=west/0"));
 }
 
 TEST_F(CatalogOperationsTest, PurgeRefusesListsAndErasesOnlyWhatHasReadItsRows) {
@@ -83,14 +83,14 @@ TEST_F(CatalogOperationsTest, PurgeRefusesListsAndErasesOnlyWhatHasReadItsRows) 
   const std::string earlier_queued_id = queue_job();
   cluster.ingest_rows("west/0", 7, "day");
   const std::string done_id = queue_job();
-  lifecycle->advance_job(done_id);
-  const std::string recluster_id = lifecycle->submit_recluster_job(done_id, {.k = 2}, "").specification().job_id();
+  jobs->scheduler.advance_job(done_id);
+  const std::string recluster_id = jobs->submitter.submit_recluster_job(done_id, {.k = 2}, "").specification().job_id();
   const std::string cached_id = queue_job();
   store->store_blob(cached_id, "coreset/0", "rows");
 
   EXPECT_THAT(cluster.drop_partition("west/0", "day", true).outcome.affected_job_ids(),
               UnorderedElementsAre(done_id, recluster_id));
-  EXPECT_THAT(lifecycle->get_job(cached_id).error_message(), HasSubstr("was purged"));
+  EXPECT_THAT(jobs->lifecycle.get_job(cached_id).error_message(), HasSubstr("was purged"));
   EXPECT_THAT(store->list_blob_keys(cached_id), IsEmpty());
   EXPECT_THAT(store->list_blob_keys(earlier_cached_id), ElementsAre("coreset/0"));
   EXPECT_EQ(get_state(earlier_queued_id), "queued");
@@ -102,7 +102,7 @@ TEST_F(CatalogOperationsTest, PurgeListsAJobWithADamagedRecordUntilItIsDeleted) 
   restart_coordinator();
   EXPECT_THAT(operations->retire_site("default", "west/0", false), IsEmpty());
   EXPECT_THAT(operations->retire_site("default", "west/0", true), ElementsAre(job_id));
-  lifecycle->delete_job(job_id);
+  jobs->deleter.delete_job(job_id);
   EXPECT_THAT(operations->retire_site("default", "west/0", true), IsEmpty());
 }
 
@@ -111,20 +111,20 @@ TEST_F(CatalogOperationsTest, RestoredStoreRepeatsDeletionsAndListsLostJobs) {
   const std::string queued_id = queue_job();
   back_up_store();
   const std::string lost_id = run_job().specification().job_id();
-  for (const std::string& job_id : {done_id, queued_id}) lifecycle->delete_job(job_id);
+  for (const std::string& job_id : {done_id, queued_id}) jobs->deleter.delete_job(job_id);
   restore_store();
 
-  const std::vector<proto::JobRecord> jobs = lifecycle->list_jobs(100, 100);
-  ASSERT_EQ(jobs.size(), 1);
-  EXPECT_EQ(jobs[0].specification().job_id(), lost_id);
-  EXPECT_THAT(jobs[0].error_message(), HasSubstr("lost"));
+  const std::vector<proto::JobRecord> records = jobs->lifecycle.list_jobs(100, 100);
+  ASSERT_EQ(records.size(), 1);
+  EXPECT_EQ(records[0].specification().job_id(), lost_id);
+  EXPECT_THAT(records[0].error_message(), HasSubstr("lost"));
   EXPECT_EQ(count_pins(), 1);
-  lifecycle->purge_deleted_jobs();
+  jobs->deleter.purge_deleted_jobs();
   run_jobs();
   EXPECT_THAT(store->list_blob_keys(done_id), IsEmpty());
-  lifecycle->delete_job(lost_id);
+  jobs->deleter.delete_job(lost_id);
   EXPECT_EQ(count_pins(), 0);
-  EXPECT_THAT(lifecycle->list_jobs(100, 100), IsEmpty());
+  EXPECT_THAT(jobs->lifecycle.list_jobs(100, 100), IsEmpty());
 }
 
 TEST_F(CatalogOperationsTest, RestoredStoreRepeatsAPurge) {
@@ -135,7 +135,7 @@ TEST_F(CatalogOperationsTest, RestoredStoreRepeatsAPurge) {
   cluster.drop_partition("west/0", "day", true);
   restore_store();
   EXPECT_THAT(store->list_blob_keys(cached_id), IsEmpty());
-  EXPECT_THAT(lifecycle->get_job(queued_id).error_message(), HasSubstr("was purged"));
+  EXPECT_THAT(jobs->lifecycle.get_job(queued_id).error_message(), HasSubstr("was purged"));
 }
 
 TEST_F(CatalogOperationsTest, JobThatWasPinningInABackupRunsAgainOnItsPin) {
@@ -144,13 +144,13 @@ TEST_F(CatalogOperationsTest, JobThatWasPinningInABackupRunsAgainOnItsPin) {
   const std::string job_id = submit_job();
   back_up_store();
   // The nodes keep their sessions, since the job is not yet released.
-  while (get_state(job_id) != "done") ASSERT_TRUE(lifecycle->advance_job(job_id));
-  const proto::JobRecord expected = lifecycle->get_job(job_id);
+  while (get_state(job_id) != "done") ASSERT_TRUE(jobs->scheduler.advance_job(job_id));
+  const proto::JobRecord expected = jobs->lifecycle.get_job(job_id);
   cluster.ingest_rows("west/0", 7);
   restore_store();
   ASSERT_EQ(get_state(job_id), "pinning");
   run_jobs();
-  const proto::JobRecord record = lifecycle->get_job(job_id);
+  const proto::JobRecord record = jobs->lifecycle.get_job(job_id);
   EXPECT_EQ(record.result().digest(), expected.result().digest()) << record.error_message();
   EXPECT_EQ(encode_report(record).at("versions"), encode_report(expected).at("versions"));
 }
@@ -158,7 +158,7 @@ TEST_F(CatalogOperationsTest, JobThatWasPinningInABackupRunsAgainOnItsPin) {
 TEST_F(CatalogOperationsTest, JobThatWasCancelledAfterABackupIsRefused) {
   const std::string job_id = queue_job();
   back_up_store();
-  lifecycle->cancel_job(job_id);
+  jobs->lifecycle.cancel_job(job_id);
   run_jobs();
   restore_store();
   EXPECT_EQ(get_state(job_id), "refused");

@@ -9,8 +9,8 @@
 #include <ranges>
 #include <utility>
 
+#include "coordinator/admission/site_location.h"
 #include "coordinator/lifecycle/notification_call.h"
-#include "coordinator/lifecycle/site_location.h"
 
 namespace coreset {
 namespace {

@@ -1,4 +1,4 @@
-#include "coordinator/lifecycle/version_selection.h"
+#include "coordinator/admission/version_selection.h"
 #include "coordinator/testing/job_lifecycle_fixture.h"
 
 namespace coreset {
@@ -14,38 +14,38 @@ TEST_F(JobLifecycleTest, AssignAndDeleteFollowASiteToAnotherRegion) {
   cluster.set_reachable("west-relay", false);
 
   const std::string assign_id =
-      lifecycle->submit_assign_job(job_id, {.site_timeout_seconds = 20}, "").specification().job_id();
+      jobs->submitter.submit_assign_job(job_id, {.site_timeout_seconds = 20}, "").specification().job_id();
   run_jobs();
-  EXPECT_EQ(lifecycle->get_job(assign_id).result().point_count(), 4 * kSiteRowCount);
-  EXPECT_THAT([&] { lifecycle->rerun_job(job_id, ""); },
+  EXPECT_EQ(jobs->lifecycle.get_job(assign_id).result().point_count(), 4 * kSiteRowCount);
+  EXPECT_THAT([&] { jobs->submitter.rerun_job(job_id, ""); },
               throws_error(ErrorCode::kInvalidArgument, "site=west/0 is no longer in region=west"));
-  for (const std::string& deleted_id : {assign_id, job_id}) lifecycle->delete_job(deleted_id);
+  for (const std::string& deleted_id : {assign_id, job_id}) jobs->deleter.delete_job(deleted_id);
   run_jobs();
   EXPECT_EQ(count_pins(), 0);
 }
 
 TEST_F(JobLifecycleTest, UnfinishedJobIsRefusedAtOnceAfterItsSiteHasMoved) {
   const std::string job_id = submit_job();
-  lifecycle->advance_job(job_id);
+  jobs->scheduler.advance_job(job_id);
   config.regions[0].sites.push_back(config.regions[1].sites.back());
   config.regions[1].sites.pop_back();
   restart_coordinator();
-  lifecycle->advance_job(job_id);
+  jobs->scheduler.advance_job(job_id);
   EXPECT_EQ(get_state(job_id), "refused");
-  EXPECT_THAT(lifecycle->get_job(job_id).error_message(), HasSubstr("site=west/1 has moved from region=west"));
+  EXPECT_THAT(jobs->lifecycle.get_job(job_id).error_message(), HasSubstr("site=west/1 has moved from region=west"));
 }
 
 TEST_F(JobLifecycleTest, UnfinishedJobResumesThroughARelayOfAnotherName) {
   const std::string expected_digest = run_job().result().digest();
   const std::string job_id = submit_job();
-  lifecycle->advance_job(job_id);
+  jobs->scheduler.advance_job(job_id);
   cluster.set_reachable("west-relay", false);
   cluster.add_relay("new-relay", runtime);
   config.regions[1].relays[0].name = "new-relay";
   restart_coordinator();
   run_jobs();
   EXPECT_EQ(get_state(job_id), "done");
-  EXPECT_EQ(lifecycle->get_job(job_id).result().digest(), expected_digest);
+  EXPECT_EQ(jobs->lifecycle.get_job(job_id).result().digest(), expected_digest);
 }
 
 TEST_F(JobLifecycleTest, SelectionNamesOnlyTheHoldersInTheRegionThatHaveAllOfItsPartitions) {
@@ -71,9 +71,9 @@ TEST_F(JobLifecycleTest, RerunWaitsWhileAnOlderDiskLacksItsRows) {
   cluster.ingest_rows("west/1", 50, "day");
   const std::string original_id = run_job().specification().job_id();
   const auto rerun_job = [&] {
-    const std::string job_id = lifecycle->rerun_job(original_id, "").specification().job_id();
+    const std::string job_id = jobs->submitter.rerun_job(original_id, "").specification().job_id();
     run_jobs();
-    return encode_job(lifecycle->get_job(job_id));
+    return encode_job(jobs->lifecycle.get_job(job_id));
   };
   cluster.get_disk("west/1") = older_disk;
   EXPECT_EQ(rerun_job()["error"]["code"], "deadline_exceeded");
@@ -89,12 +89,12 @@ TEST_F(JobLifecycleTest, RunningJobUsesAHolderThatStoredItsRowsAfterThePin) {
   for (const char* site : {"east/0", "east/1", "west/0", "west/1"}) cluster.ingest_rows(site, 50, "day");
   const std::string expected_digest = run_job(parameters).result().digest();
   const std::string job_id = submit_job(parameters);
-  lifecycle->advance_job(job_id);
+  jobs->scheduler.advance_job(job_id);
   cluster.ingest_rows("west/1", 50, "day", "west/0");
   cluster.set_reachable("west/1", false);
   run_jobs();
   EXPECT_EQ(get_state(job_id), "done");
-  EXPECT_EQ(lifecycle->get_job(job_id).result().digest(), expected_digest);
+  EXPECT_EQ(jobs->lifecycle.get_job(job_id).result().digest(), expected_digest);
 }
 
 TEST_F(JobLifecycleTest, DivergedHolderBlocksAJobUntilItsRowsAreAdopted) {
@@ -107,16 +107,18 @@ TEST_F(JobLifecycleTest, DivergedHolderBlocksAJobUntilItsRowsAreAdopted) {
   const std::string job_id = submit_job();
   std::atomic<bool> is_adopted = false;
   cluster.set_call_hook([&] {
-    if (!lifecycle->get_job(job_id).progress().blocking_nodes().empty() && !is_adopted.exchange(true)) {
+    if (!jobs->lifecycle.get_job(job_id).progress().blocking_nodes().empty() && !is_adopted.exchange(true)) {
       cluster.adopt_objects("west/1");
     }
   });
   run_jobs();
   EXPECT_TRUE(is_adopted);
-  EXPECT_EQ(lifecycle->get_job(job_id).result().point_count(), 4 * kSiteRowCount + 50);
+  EXPECT_EQ(jobs->lifecycle.get_job(job_id).result().point_count(), 4 * kSiteRowCount + 50);
 }
 
 TEST_F(JobLifecycleTest, ProbeFindsADivergedHolderThatDoesNotServeTheJob) {
+  // On the virtual clock, the relay's wait for the second holder could end before that call's thread has started.
+  cluster.add_relay(config.regions[1].relays.front().name, get_system_runtime());
   config.regions[1].sites[0].replicated_sites = {"west/1"};
   const std::uint64_t index = log.get_committed_position().index();
   cluster.ingest_rows("west/1", 50, "day", "west/0");

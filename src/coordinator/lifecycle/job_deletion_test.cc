@@ -1,4 +1,4 @@
-#include "coordinator/api/result_download.h"
+#include "coordinator/routes/result_download.h"
 #include "coordinator/testing/job_lifecycle_fixture.h"
 
 namespace coreset {
@@ -19,7 +19,7 @@ class JobDeletionTest : public JobLifecycleTest {
   std::string run_cluster_job(const std::string& warm_start_job_id = "", const std::string& key = "") {
     proto::JobParameters parameters = make_parameters();
     parameters.set_source_job_id(warm_start_job_id);
-    return finish_job(lifecycle->submit_job(parameters, key));
+    return finish_job(jobs->submitter.submit_job(parameters, key));
   }
 
   std::int64_t count_blobs(const std::string& job_id) {
@@ -41,17 +41,18 @@ class JobDeletionTest : public JobLifecycleTest {
 TEST_F(JobDeletionTest, DeletedJobIsUnknownAndItsBlobsAndPinsAreRemoved) {
   const std::string kept_id = run_cluster_job();
   const std::string job_id = run_cluster_job("", "key");
-  const proto::JobRecord record = lifecycle->get_job(job_id);
+  const proto::JobRecord record = jobs->lifecycle.get_job(job_id);
   ASSERT_GT(count_blobs(job_id), 0);
   for (int attempt = 0; attempt < 2; ++attempt) {
-    EXPECT_THAT(lifecycle->delete_job(job_id), IsEmpty());
-    EXPECT_THAT([&] { std::ignore = lifecycle->get_job(job_id); }, throws_error(ErrorCode::kNotFound, "was deleted"));
-    EXPECT_THAT([&] { lifecycle->rerun_job(job_id, ""); }, throws_error(ErrorCode::kNotFound, "was deleted"));
-    EXPECT_THAT([&] { lifecycle->submit_assign_job(job_id, {.site_timeout_seconds = 1}, ""); },
+    EXPECT_THAT(jobs->deleter.delete_job(job_id), IsEmpty());
+    EXPECT_THAT([&] { std::ignore = jobs->lifecycle.get_job(job_id); },
+                throws_error(ErrorCode::kNotFound, "was deleted"));
+    EXPECT_THAT([&] { jobs->submitter.rerun_job(job_id, ""); }, throws_error(ErrorCode::kNotFound, "was deleted"));
+    EXPECT_THAT([&] { jobs->submitter.submit_assign_job(job_id, {.site_timeout_seconds = 1}, ""); },
                 throws_error(ErrorCode::kNotFound, "was deleted"));
     EXPECT_THAT([&] { run_cluster_job(job_id); }, throws_error(ErrorCode::kNotFound, "was deleted"));
     EXPECT_THAT([&] { run_cluster_job("", "key"); }, throws_error(ErrorCode::kConflict, "was deleted"));
-    EXPECT_EQ(lifecycle->list_jobs(100, 1).at(0).specification().job_id(), kept_id);
+    EXPECT_EQ(jobs->lifecycle.list_jobs(100, 1).at(0).specification().job_id(), kept_id);
     restart_coordinator();
     run_jobs();
   }
@@ -59,24 +60,25 @@ TEST_F(JobDeletionTest, DeletedJobIsUnknownAndItsBlobsAndPinsAreRemoved) {
   EXPECT_EQ(count_pins(), 1);
   EXPECT_LT(store->get_job(job_id).ByteSizeLong(), 200);
   EXPECT_THAT([&] { download_points(record); }, throws_error(ErrorCode::kNotFound, "was deleted"));
-  EXPECT_EQ(download_points(lifecycle->get_job(kept_id)), download_points(lifecycle->get_job(run_cluster_job())));
-  EXPECT_EQ(lifecycle->list_jobs(100, 1).at(0).sequence(), 3);
+  EXPECT_EQ(download_points(jobs->lifecycle.get_job(kept_id)),
+            download_points(jobs->lifecycle.get_job(run_cluster_job())));
+  EXPECT_EQ(jobs->lifecycle.list_jobs(100, 1).at(0).sequence(), 3);
 }
 
 TEST_F(JobDeletionTest, UnknownOrUnfinishedJobIsRefused) {
-  EXPECT_THAT([&] { lifecycle->delete_job("unknown"); }, throws_error(ErrorCode::kNotFound, "does not exist"));
+  EXPECT_THAT([&] { jobs->deleter.delete_job("unknown"); }, throws_error(ErrorCode::kNotFound, "does not exist"));
   const std::string job_id = submit_job();
-  EXPECT_THAT([&] { lifecycle->delete_job(job_id); }, throws_error(ErrorCode::kConflict, "cancel it first"));
-  lifecycle->cancel_job(job_id);
-  lifecycle->delete_job(job_id);
-  EXPECT_THAT([&] { lifecycle->rerun_job(job_id, ""); }, throws_error(ErrorCode::kNotFound, "was deleted"));
+  EXPECT_THAT([&] { jobs->deleter.delete_job(job_id); }, throws_error(ErrorCode::kConflict, "cancel it first"));
+  jobs->lifecycle.cancel_job(job_id);
+  jobs->deleter.delete_job(job_id);
+  EXPECT_THAT([&] { jobs->submitter.rerun_job(job_id, ""); }, throws_error(ErrorCode::kNotFound, "was deleted"));
 }
 
 TEST_F(JobDeletionTest, ListPagesOverManyDeletedJobs) {
   const std::string kept_id = run_cluster_job();
   for (int index = 0; index < 40; ++index)
-    lifecycle->delete_job(lifecycle->cancel_job(submit_job()).specification().job_id());
-  const std::vector<proto::JobRecord> records = lifecycle->list_jobs(100, 2);
+    jobs->deleter.delete_job(jobs->lifecycle.cancel_job(submit_job()).specification().job_id());
+  const std::vector<proto::JobRecord> records = jobs->lifecycle.list_jobs(100, 2);
   ASSERT_EQ(records.size(), 1);
   EXPECT_EQ(records[0].specification().job_id(), kept_id);
 }
@@ -85,18 +87,18 @@ TEST_F(JobDeletionTest, WarmStartChainRetainsOneDeletedJobAndStillReruns) {
   const std::string first_id = run_cluster_job();
   const std::string second_id = run_cluster_job(first_id);
   const std::string third_id = run_cluster_job(second_id);
-  EXPECT_THAT(lifecycle->delete_job(first_id), ElementsAre(second_id));
-  EXPECT_THAT(lifecycle->delete_job(second_id), ElementsAre(third_id));
+  EXPECT_THAT(jobs->deleter.delete_job(first_id), ElementsAre(second_id));
+  EXPECT_THAT(jobs->deleter.delete_job(second_id), ElementsAre(third_id));
   run_jobs();
   EXPECT_EQ(count_blobs(first_id), 0);
   EXPECT_GT(count_blobs(second_id), 0);
-  const std::string rerun_id = finish_job(lifecycle->rerun_job(third_id, "key"));
-  EXPECT_EQ(lifecycle->get_job(rerun_id).result().digest(), lifecycle->get_job(third_id).result().digest());
+  const std::string rerun_id = finish_job(jobs->submitter.rerun_job(third_id, "key"));
+  EXPECT_EQ(jobs->lifecycle.get_job(rerun_id).result().digest(), jobs->lifecycle.get_job(third_id).result().digest());
 
-  EXPECT_THAT(lifecycle->delete_job(third_id), IsEmpty());
+  EXPECT_THAT(jobs->deleter.delete_job(third_id), IsEmpty());
   run_jobs();
-  EXPECT_EQ(lifecycle->rerun_job(third_id, "key").specification().job_id(), rerun_id);
-  EXPECT_THAT(lifecycle->delete_job(second_id), ElementsAre(rerun_id));
+  EXPECT_EQ(jobs->submitter.rerun_job(third_id, "key").specification().job_id(), rerun_id);
+  EXPECT_THAT(jobs->deleter.delete_job(second_id), ElementsAre(rerun_id));
 }
 
 TEST_F(JobDeletionTest, JobSubmittedDuringTheSearchForDependentsKeepsItsSource) {
@@ -108,27 +110,27 @@ TEST_F(JobDeletionTest, JobSubmittedDuringTheSearchForDependentsKeepsItsSource) 
   database.after_write = [&] {
     database.after_next_read = [&] {
       database.after_write = nullptr;
-      rerun = lifecycle->rerun_job(warm_id, "");
+      rerun = jobs->submitter.rerun_job(warm_id, "");
     };
   };
-  const std::vector<std::string> dependent_ids = lifecycle->delete_job(source_id);
+  const std::vector<std::string> dependent_ids = jobs->deleter.delete_job(source_id);
   EXPECT_THAT(dependent_ids, ElementsAre(rerun.specification().job_id(), warm_id));
-  EXPECT_THAT(lifecycle->delete_job(warm_id), IsEmpty());
+  EXPECT_THAT(jobs->deleter.delete_job(warm_id), IsEmpty());
   const std::string rerun_id = finish_job(rerun);
-  EXPECT_THAT(lifecycle->delete_job(source_id), ElementsAre(rerun_id));
+  EXPECT_THAT(jobs->deleter.delete_job(source_id), ElementsAre(rerun_id));
 }
 
 TEST_F(JobDeletionTest, QueuedJobKeepsTheCoresetOfItsSourcesSource) {
   const std::string cluster_id = run_cluster_job();
-  const std::string expected_points = download_points(lifecycle->get_job(cluster_id));
-  const std::string recluster_id = finish_job(lifecycle->submit_recluster_job(cluster_id, {.k = 2}, ""));
-  const proto::JobRecord submitted = lifecycle->submit_assign_job(recluster_id, {.site_timeout_seconds = 20}, "");
+  const std::string expected_points = download_points(jobs->lifecycle.get_job(cluster_id));
+  const std::string recluster_id = finish_job(jobs->submitter.submit_recluster_job(cluster_id, {.k = 2}, ""));
+  const proto::JobRecord submitted = jobs->submitter.submit_assign_job(recluster_id, {.site_timeout_seconds = 20}, "");
   const std::string& assign_id = submitted.specification().job_id();
-  EXPECT_THAT(lifecycle->delete_job(recluster_id), ElementsAre(assign_id));
-  EXPECT_THAT(lifecycle->delete_job(cluster_id), ElementsAre(assign_id));
-  EXPECT_EQ(download_points(lifecycle->get_job(finish_job(submitted))), expected_points);
+  EXPECT_THAT(jobs->deleter.delete_job(recluster_id), ElementsAre(assign_id));
+  EXPECT_THAT(jobs->deleter.delete_job(cluster_id), ElementsAre(assign_id));
+  EXPECT_EQ(download_points(jobs->lifecycle.get_job(finish_job(submitted))), expected_points);
 
-  lifecycle->delete_job(assign_id);
+  jobs->deleter.delete_job(assign_id);
   run_jobs();
   for (const std::string& job_id : {cluster_id, recluster_id, assign_id}) EXPECT_EQ(count_blobs(job_id), 0);
   EXPECT_EQ(count_pins(), 0);
@@ -136,26 +138,26 @@ TEST_F(JobDeletionTest, QueuedJobKeepsTheCoresetOfItsSourcesSource) {
 
 TEST_F(JobDeletionTest, DeletionDuringTheFirstReleaseStillRemovesBlobsAndPins) {
   const std::string job_id = submit_job();
-  while (get_state(job_id) != "done") ASSERT_TRUE(lifecycle->advance_job(job_id));
-  cluster.set_call_hook([&] { lifecycle->delete_job(job_id); });
+  while (get_state(job_id) != "done") ASSERT_TRUE(jobs->scheduler.advance_job(job_id));
+  cluster.set_call_hook([&] { jobs->deleter.delete_job(job_id); });
   run_jobs();
   EXPECT_EQ(count_blobs(job_id), 0);
   EXPECT_EQ(count_pins(), 0);
-  EXPECT_FALSE(lifecycle->has_unreleased_jobs());
+  EXPECT_FALSE(jobs->lifecycle.has_unreleased_jobs());
 }
 
 TEST_F(JobDeletionTest, OldJobIsReleasedAgainWhenItsSiteReturns) {
   const std::string job_id = run_cluster_job();
   runtime.sleep_for(std::chrono::days(2), {});
   cluster.set_reachable("west/1", false);
-  lifecycle->delete_job(job_id);
+  jobs->deleter.delete_job(job_id);
   run_jobs();
   EXPECT_EQ(count_blobs(job_id), 0);
   EXPECT_EQ(count_pins(), 0);
-  EXPECT_TRUE(lifecycle->has_unreleased_jobs());
+  EXPECT_TRUE(jobs->lifecycle.has_unreleased_jobs());
   cluster.set_reachable("west/1", true);
   run_jobs();
-  EXPECT_FALSE(lifecycle->has_unreleased_jobs());
+  EXPECT_FALSE(jobs->lifecycle.has_unreleased_jobs());
 }
 
 TEST_F(JobDeletionTest, RepeatedDeletionCompletesAfterAFaultAtEachWrite) {
@@ -166,9 +168,9 @@ TEST_F(JobDeletionTest, RepeatedDeletionCompletesAfterAFaultAtEachWrite) {
       (does_commit ? database.after_write : database.before_write) = [&] {
         if (write_count++ == fault_index) throw Error(ErrorCode::kUnavailable, "injected fault");
       };
-      EXPECT_THAT([&] { lifecycle->delete_job(job_id); }, throws_error(ErrorCode::kUnavailable, "injected fault"));
+      EXPECT_THAT([&] { jobs->deleter.delete_job(job_id); }, throws_error(ErrorCode::kUnavailable, "injected fault"));
       database.before_write = database.after_write = nullptr;
-      lifecycle->delete_job(job_id);
+      jobs->deleter.delete_job(job_id);
       run_jobs();
       EXPECT_EQ(count_blobs(job_id), 0);
       EXPECT_EQ(count_pins(), 0);
@@ -179,15 +181,15 @@ TEST_F(JobDeletionTest, RepeatedDeletionCompletesAfterAFaultAtEachWrite) {
 TEST_F(JobLifecycleTest, DeletionReachesASiteThatReturnsAfterDays) {
   const std::string job_id = run_job().specification().job_id();
   cluster.set_reachable("west/0", false);
-  lifecycle->delete_job(job_id);
+  jobs->deleter.delete_job(job_id);
   runtime.sleep_for(std::chrono::days(3), {});
   run_jobs();
-  ASSERT_TRUE(lifecycle->has_unreleased_jobs());
+  ASSERT_TRUE(jobs->lifecycle.has_unreleased_jobs());
   cluster.set_reachable("west/0", true);
   runtime.sleep_for(std::chrono::hours(1), {});
   run_jobs();
   EXPECT_EQ(count_pins(), 0);
-  EXPECT_FALSE(lifecycle->has_unreleased_jobs());
+  EXPECT_FALSE(jobs->lifecycle.has_unreleased_jobs());
 }
 
 }  // namespace

@@ -5,9 +5,7 @@
 namespace coreset {
 
 std::map<std::string, JobDependents> find_dependents_of_deleted_jobs(const JobIndex& job_index) {
-  const std::vector<const JobSummary*> jobs = job_index.list_jobs();
-  std::map<std::string, std::string> coreset_job_ids;
-  for (const JobSummary* job : jobs) coreset_job_ids[job->job_id] = job->coreset_job_id;
+  const std::vector<const JobSummary*> jobs(std::from_range, job_index.list_jobs());
   std::map<std::string, JobDependents> dependents;
   std::map<std::string, std::set<std::size_t>> dependent_indexes;
   std::set<std::string> directly_needed_job_ids;
@@ -22,7 +20,10 @@ std::map<std::string, JobDependents> find_dependents_of_deleted_jobs(const JobIn
           job.is_purged ? job.has_versions && indexes.empty() : !directly_needed_job_ids.contains(job.job_id);
     }
     std::set<std::string> needed_job_ids = job.center_job_ids;
-    needed_job_ids.insert({job.coreset_source_job_id, coreset_job_ids[job.coreset_source_job_id]});
+    needed_job_ids.insert(job.coreset_source_job_id);
+    if (const JobSummary* source = job_index.find_job(job.coreset_source_job_id)) {
+      needed_job_ids.insert(source->coreset_job_id);
+    }
     needed_job_ids.erase("");
     for (const std::string& needed_job_id : needed_job_ids) {
       dependent_indexes[needed_job_id].insert_range(indexes);

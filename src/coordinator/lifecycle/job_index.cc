@@ -6,9 +6,9 @@
 #include <ranges>
 
 #include "base/hash.h"
-#include "coordinator/lifecycle/derived_jobs.h"
-#include "coordinator/lifecycle/job_admission.h"
-#include "coordinator/lifecycle/pinned_versions.h"
+#include "coordinator/admission/derived_jobs.h"
+#include "coordinator/admission/job_admission.h"
+#include "coordinator/admission/pinned_versions.h"
 #include "coordinator/lifecycle/plan_lineage.h"
 #include "job_store/job_table.h"
 
@@ -37,6 +37,8 @@ JobSummary summarize_job(const proto::JobRecord& record) {
                  .is_damaged = is_damaged_job(record),
                  .coreset_job_id = record.result().coreset_job_id(),
                  .plan_source_job_id = record.plan_source_job_id(),
+                 .start_job_id = get_start_job_id(record),
+                 .continued_series = record.series_centers().empty() ? "" : record.series(),
                  .row_count = count_rows(record.versions())};
   if (record.pin_index() != 0) {
     job.series_checksum = compute_checksum(
@@ -64,7 +66,10 @@ Milliseconds compute_expiry_time(const proto::JobRecord& record) {
 }
 
 void JobIndex::update_job(const proto::JobRecord& record) {
-  jobs_[record.specification().job_id()] = summarize_job(record);
+  JobSummary& job = jobs_[record.specification().job_id()];
+  jobs_by_sequence_.erase({job.sequence, &job});
+  job = summarize_job(record);
+  jobs_by_sequence_.emplace(job.sequence, &job);
 }
 
 void JobIndex::add_job(const proto::JobRecord& record) {
@@ -74,14 +79,6 @@ void JobIndex::add_job(const proto::JobRecord& record) {
 const JobSummary* JobIndex::find_job(const std::string& job_id) const {
   const auto entry = jobs_.find(job_id);
   return entry == jobs_.end() ? nullptr : &entry->second;
-}
-
-std::vector<const JobSummary*> JobIndex::list_jobs() const {
-  std::vector<const JobSummary*> jobs;
-  jobs.reserve(jobs_.size());
-  for (const JobSummary& job : jobs_ | std::views::values) jobs.push_back(&job);
-  std::ranges::sort(jobs, std::greater(), &JobSummary::sequence);
-  return jobs;
 }
 
 std::string JobIndex::find_similar_job(const proto::JobRecord& record) const {

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <map>
+#include <ranges>
 #include <set>
 #include <string>
 #include <vector>
@@ -31,19 +32,28 @@ struct JobSummary {
   std::string coreset_source_job_id;
   std::string coreset_job_id;
   std::string plan_source_job_id;
+  std::string start_job_id;
+  // The series for which a deleted job keeps centers, or empty.
+  std::string continued_series;
   // Covers the plan's parameters and the excluded sites. 0 unless relays may have slices of the job.
   std::uint64_t series_checksum = 0;
   std::uint64_t row_count = 0;
   // Equal for similar jobs. 0 unless the job is done and has region shares.
   std::uint64_t similarity_checksum = 0;
+
+  bool operator==(const JobSummary&) const = default;
 };
 
 // Returns the Unix time at which the leader deletes the job, or Milliseconds::max().
 [[nodiscard]] Milliseconds compute_expiry_time(const proto::JobRecord& record);
 
-// A summary of every stored job, so that a leader reads each record only once. Performs no I/O. Not thread-safe.
+// A summary of every stored job, which needs only the fields of make_job_outline. Performs no I/O. Not thread-safe.
 class JobIndex {
  public:
+  JobIndex() = default;
+  JobIndex(const JobIndex&) = delete;
+  JobIndex& operator=(const JobIndex&) = delete;
+
   void update_job(const proto::JobRecord& record);
   // Does nothing if the index has the job, since `record` may be older.
   void add_job(const proto::JobRecord& record);
@@ -51,7 +61,7 @@ class JobIndex {
   // Returns null for an unknown job.
   [[nodiscard]] const JobSummary* find_job(const std::string& job_id) const;
   // Newest first.
-  [[nodiscard]] std::vector<const JobSummary*> list_jobs() const;
+  [[nodiscard]] auto list_jobs() const { return jobs_by_sequence_ | std::views::reverse | std::views::values; }
 
   // Returns the jobs of `dataset` that may hold samples of rows that one of `reader_job_ids` has pinned, in ascending
   // order of ID.
@@ -64,6 +74,8 @@ class JobIndex {
 
  private:
   std::map<std::string, JobSummary> jobs_;
+  // Points into jobs_.
+  std::set<std::pair<std::uint64_t, const JobSummary*>> jobs_by_sequence_;
 };
 
 }  // namespace coreset

@@ -1,4 +1,4 @@
-#include "coordinator/lifecycle/job_admission.h"
+#include "coordinator/admission/job_admission.h"
 #include "coordinator/testing/job_lifecycle_fixture.h"
 
 namespace coreset {
@@ -11,22 +11,22 @@ using testing::IsEmpty;
 TEST_F(JobLifecycleTest, JobPassesThroughEachStageAndKeepsItsPins) {
   const std::string job_id = submit_job();
   EXPECT_EQ(get_state(job_id), "pinning");
-  ASSERT_TRUE(lifecycle->advance_job(job_id));
+  ASSERT_TRUE(jobs->scheduler.advance_job(job_id));
   EXPECT_EQ(get_state(job_id), "queued");
   cluster.ingest_rows("west/0", 7);
-  ASSERT_TRUE(lifecycle->advance_job(job_id));
+  ASSERT_TRUE(jobs->scheduler.advance_job(job_id));
   const proto::JobRecord done = store->get_job(job_id);
   ASSERT_EQ(get_state_name(done.state()), "done") << done.error_message();
   EXPECT_EQ(done.result().point_count(), 4 * kSiteRowCount);
   EXPECT_EQ(done.versions().versions_size(), 4);
 
-  EXPECT_FALSE(lifecycle->advance_job(job_id));
+  EXPECT_FALSE(jobs->scheduler.advance_job(job_id));
   runtime.sleep_for(kDoneReleaseDelay, {});
-  EXPECT_TRUE(lifecycle->advance_job(job_id));
-  EXPECT_TRUE(lifecycle->get_job(job_id).is_released());
-  EXPECT_EQ(lifecycle->get_job(job_id).progress().bytes().total(), done.progress().bytes().total());
+  EXPECT_TRUE(jobs->scheduler.advance_job(job_id));
+  EXPECT_TRUE(jobs->lifecycle.get_job(job_id).is_released());
+  EXPECT_EQ(jobs->lifecycle.get_job(job_id).progress().bytes().total(), done.progress().bytes().total());
   EXPECT_EQ(count_pins(), 1);
-  EXPECT_THAT([&] { lifecycle->cancel_job(job_id); }, throws_error(ErrorCode::kConflict, "state=done"));
+  EXPECT_THAT([&] { jobs->lifecycle.cancel_job(job_id); }, throws_error(ErrorCode::kConflict, "state=done"));
 }
 
 TEST_F(JobLifecycleTest, SameKeyReturnsSameJobAndRefusesOtherParameters) {
@@ -35,8 +35,8 @@ TEST_F(JobLifecycleTest, SameKeyReturnsSameJobAndRefusesOtherParameters) {
   restart_coordinator();
   EXPECT_EQ(submit_job(make_parameters(), "key"), job_id);
   EXPECT_THAT([&] { submit_job(make_parameters(4), "key"); }, throws_error(ErrorCode::kConflict, job_id));
-  EXPECT_THAT([&] { lifecycle->rerun_job(job_id, "key"); }, throws_error(ErrorCode::kConflict, job_id));
-  EXPECT_FALSE(lifecycle->has_unreleased_jobs());
+  EXPECT_THAT([&] { jobs->submitter.rerun_job(job_id, "key"); }, throws_error(ErrorCode::kConflict, job_id));
+  EXPECT_FALSE(jobs->lifecycle.has_unreleased_jobs());
 }
 
 TEST_F(JobLifecycleTest, BadSubmissionIsRefusedAndStoresNothing) {
@@ -63,51 +63,51 @@ TEST_F(JobLifecycleTest, JobsPinAtOnceAndStartInOrderWithinTheLimits) {
   config.limits.max_queued_jobs = 2;
   const std::vector<std::string> job_ids = {submit_job(), submit_job(), submit_job()};
   EXPECT_THAT([&] { submit_job(); }, throws_error(ErrorCode::kResourceExhausted, "max_queued_jobs=2"));
-  EXPECT_EQ(lifecycle->list_ready_jobs(), job_ids);
-  for (const std::string& job_id : job_ids) lifecycle->advance_job(job_id);
-  EXPECT_THAT(lifecycle->list_ready_jobs(), ElementsAre(job_ids[0]));
-  EXPECT_FALSE(lifecycle->advance_job(job_ids[1]));
+  EXPECT_EQ(jobs->scheduler.list_ready_jobs(), job_ids);
+  for (const std::string& job_id : job_ids) jobs->scheduler.advance_job(job_id);
+  EXPECT_THAT(jobs->scheduler.list_ready_jobs(), ElementsAre(job_ids[0]));
+  EXPECT_FALSE(jobs->scheduler.advance_job(job_ids[1]));
 
   config.limits.max_concurrent_jobs = 3;
-  const proto::JobRecord record = lifecycle->get_job(job_ids[0]);
+  const proto::JobRecord record = jobs->lifecycle.get_job(job_ids[0]);
   config.limits.coordinator_memory_bytes =
       2 * compute_job_size(record.specification(), record.versions()).memory.coordinator_bytes;
-  EXPECT_THAT(lifecycle->list_ready_jobs(), ElementsAre(job_ids[0], job_ids[1]));
+  EXPECT_THAT(jobs->scheduler.list_ready_jobs(), ElementsAre(job_ids[0], job_ids[1]));
 
   // The third job needs the first one's memory, which is therefore released without the usual delay.
-  lifecycle->advance_job(job_ids[0]);
-  EXPECT_THAT(lifecycle->list_ready_jobs(), ElementsAre(job_ids[1], job_ids[0]));
-  lifecycle->advance_job(job_ids[0]);
-  EXPECT_THAT(lifecycle->list_ready_jobs(), ElementsAre(job_ids[1], job_ids[2]));
+  jobs->scheduler.advance_job(job_ids[0]);
+  EXPECT_THAT(jobs->scheduler.list_ready_jobs(), ElementsAre(job_ids[1], job_ids[0]));
+  jobs->scheduler.advance_job(job_ids[0]);
+  EXPECT_THAT(jobs->scheduler.list_ready_jobs(), ElementsAre(job_ids[1], job_ids[2]));
 }
 
 TEST_F(JobLifecycleTest, CancelStopsARunningJobAndReleasesItsPins) {
   const std::string job_id = submit_job();
-  lifecycle->advance_job(job_id);
+  jobs->scheduler.advance_job(job_id);
   ASSERT_EQ(count_pins(), 1);
-  cluster.set_call_hook([&] { lifecycle->cancel_job(job_id); });
-  lifecycle->advance_job(job_id);
+  cluster.set_call_hook([&] { jobs->lifecycle.cancel_job(job_id); });
+  jobs->scheduler.advance_job(job_id);
   cluster.set_call_hook({});
   run_jobs();
-  EXPECT_EQ(get_state_name(lifecycle->cancel_job(job_id).state()), "cancelled");
-  EXPECT_TRUE(lifecycle->get_job(job_id).is_released());
+  EXPECT_EQ(get_state_name(jobs->lifecycle.cancel_job(job_id).state()), "cancelled");
+  EXPECT_TRUE(jobs->lifecycle.get_job(job_id).is_released());
   EXPECT_EQ(count_pins(), 0);
 }
 
 TEST_F(JobLifecycleTest, UnreachableSiteRefusesTheJobAndIsReleasedWhenItReturns) {
   const std::string job_id = submit_job();
-  lifecycle->advance_job(job_id);
+  jobs->scheduler.advance_job(job_id);
   cluster.set_reachable("west/1", false);
   run_jobs();
   EXPECT_EQ(get_state(job_id), "refused");
-  EXPECT_THAT(lifecycle->get_job(job_id).error_message(), HasSubstr("west/1"));
+  EXPECT_THAT(jobs->lifecycle.get_job(job_id).error_message(), HasSubstr("west/1"));
   EXPECT_EQ(count_pins(), 0);
-  EXPECT_TRUE(lifecycle->has_unreleased_jobs());
+  EXPECT_TRUE(jobs->lifecycle.has_unreleased_jobs());
 
   restart_coordinator();
   cluster.set_reachable("west/1", true);
   run_jobs();
-  EXPECT_FALSE(lifecycle->has_unreleased_jobs());
+  EXPECT_FALSE(jobs->lifecycle.has_unreleased_jobs());
 }
 
 TEST_F(JobLifecycleTest, RepeatedReleasesDoNotStarveThoseOfLaterJobs) {
@@ -115,11 +115,11 @@ TEST_F(JobLifecycleTest, RepeatedReleasesDoNotStarveThoseOfLaterJobs) {
   std::vector<std::string> job_ids(kJobCount);
   for (std::string& job_id : job_ids) {
     job_id = submit_job();
-    lifecycle->advance_job(job_id);
+    jobs->scheduler.advance_job(job_id);
   }
   ASSERT_EQ(count_pins(), kJobCount);
   cluster.set_reachable("west/1", false);
-  for (const std::string& job_id : job_ids) lifecycle->cancel_job(job_id);
+  for (const std::string& job_id : job_ids) jobs->lifecycle.cancel_job(job_id);
   run_jobs();
   EXPECT_EQ(count_pins(), 0);
 }
@@ -139,9 +139,9 @@ TEST_F(JobLifecycleTest, RerunRecomputesOnTheOldVersionsAndComparesDigests) {
   const std::string& original_id = original.specification().job_id();
   cluster.ingest_rows("east/1", 50);
   const auto rerun_job = [&] {
-    const std::string job_id = lifecycle->rerun_job(original_id, "").specification().job_id();
+    const std::string job_id = jobs->submitter.rerun_job(original_id, "").specification().job_id();
     run_jobs();
-    return encode_job(lifecycle->get_job(job_id));
+    return encode_job(jobs->lifecycle.get_job(job_id));
   };
   Json rerun = rerun_job();
   EXPECT_EQ(rerun["result"]["digest"], original.result().digest());
@@ -162,7 +162,7 @@ TEST_F(JobLifecycleTest, FencedLeaderStopsWithoutChangingTheJob) {
   const std::string job_id = submit_job();
   ASSERT_TRUE(acquire_lease(database, "successor", Milliseconds(0)).epoch);
   run_jobs();
-  EXPECT_TRUE(lifecycle->is_stopped());
+  EXPECT_TRUE(jobs->lifecycle.is_stopped());
   EXPECT_EQ(get_state_name(store->get_job(job_id).state()), "pinning");
   restart_coordinator();
   run_jobs();
@@ -171,7 +171,7 @@ TEST_F(JobLifecycleTest, FencedLeaderStopsWithoutChangingTheJob) {
 
 TEST_F(JobLifecycleTest, FullDiskRefusesTheJobAndNeverReportsItDone) {
   const std::string job_id = submit_job();
-  lifecycle->advance_job(job_id);
+  jobs->scheduler.advance_job(job_id);
   std::atomic<int> write_count = 0;
   const Milliseconds repair_time = runtime.get_monotonic_time() + std::chrono::hours(1);
   database.before_write = [&] {
@@ -181,8 +181,16 @@ TEST_F(JobLifecycleTest, FullDiskRefusesTheJobAndNeverReportsItDone) {
   };
   run_jobs();
   EXPECT_EQ(get_state(job_id), "refused");
-  EXPECT_THAT(lifecycle->get_job(job_id).error_message(), HasSubstr("the disk is full"));
+  EXPECT_THAT(jobs->lifecycle.get_job(job_id).error_message(), HasSubstr("the disk is full"));
   EXPECT_EQ(count_pins(), 0);
+}
+
+TEST_F(JobLifecycleTest, DiskThatIsTooSmallForTheResultRefusesTheJobBeforeItsTransfer) {
+  database.free_bytes = 100;
+  const std::string job_id = submit_job();
+  run_jobs();
+  EXPECT_EQ(get_state(job_id), "refused");
+  EXPECT_THAT(jobs->lifecycle.get_job(job_id).error_message(), HasSubstr("the job store's disk has free_bytes=100"));
 }
 
 // The parameters are whether the faulty write commits, and whether the coordinator crashes at it or sees one error.
@@ -198,11 +206,11 @@ TEST_P(JobLifecycleFaultTest, FaultAtEachWriteGivesOneJobWithTheFaultFreeResult)
     SCOPED_TRACE(fmt::format("fault_index={}", fault_index));
     std::atomic<int> write_count = 0;
     database.before_write = [&] {
-      if (lifecycle->is_stopped()) throw Error(ErrorCode::kUnavailable, "the coordinator has crashed");
+      if (jobs->lifecycle.is_stopped()) throw Error(ErrorCode::kUnavailable, "the coordinator has crashed");
     };
     (does_commit ? database.after_write : database.before_write) = [&] {
-      if (write_count++ != fault_index && !lifecycle->is_stopped()) return;
-      if (does_crash) lifecycle->stop();
+      if (write_count++ != fault_index && !jobs->lifecycle.is_stopped()) return;
+      if (does_crash) jobs->lifecycle.stop();
       throw Error(ErrorCode::kUnavailable, "injected fault");
     };
     const std::string key = std::to_string(fault_index);
@@ -211,10 +219,10 @@ TEST_P(JobLifecycleFaultTest, FaultAtEachWriteGivesOneJobWithTheFaultFreeResult)
     } catch (const Error& error) {
       ASSERT_EQ(error.get_code(), ErrorCode::kUnavailable);
     }
-    if (lifecycle->is_stopped()) restart_coordinator();
+    if (jobs->lifecycle.is_stopped()) restart_coordinator();
     const std::string job_id = submit_job(make_parameters(), key);
     run_jobs();
-    if (lifecycle->is_stopped()) restart_coordinator();
+    if (jobs->lifecycle.is_stopped()) restart_coordinator();
     run_jobs();
     database.before_write = database.after_write = nullptr;
 

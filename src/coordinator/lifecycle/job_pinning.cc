@@ -1,15 +1,15 @@
-// The first stage of a job: it commits a pin of its partitions, and has a holder of each site prove that it has them.
+#include "coordinator/lifecycle/job_pinning.h"
+
 #include <fmt/ranges.h>
 
 #include <ranges>
 
 #include "catalog/commands/catalog_plans.h"
+#include "coordinator/admission/job_admission.h"
+#include "coordinator/admission/pinned_versions.h"
+#include "coordinator/admission/version_selection.h"
 #include "coordinator/lifecycle/active_job.h"
-#include "coordinator/lifecycle/job_admission.h"
-#include "coordinator/lifecycle/job_lifecycle.h"
-#include "coordinator/lifecycle/pinned_versions.h"
 #include "coordinator/lifecycle/plan_lineage.h"
-#include "coordinator/lifecycle/version_selection.h"
 
 namespace coreset {
 namespace {
@@ -93,10 +93,144 @@ Error make_timeout_error(const proto::JobParameters& parameters, const std::vect
           fmt::join(nodes | std::views::take(kMaxNamedNodeCount) | std::views::transform(describe_node), ". ")};
 }
 
+// Sleeps for `duration`. Throws kDeadlineExceeded once the job's site_timeout_seconds have passed since its submission.
+void wait_for_nodes(const LeaderContext& leader, ActiveJob& job, const proto::JobRecord& record,
+                    std::vector<proto::BlockingNode> nodes, Milliseconds duration) {
+  const proto::JobParameters& parameters = record.specification().parameters();
+  const Milliseconds blocked_time = leader.runtime.get_unix_time() - Milliseconds(record.submit_unix_ms());
+  const Milliseconds remaining_time = std::chrono::seconds(parameters.site_timeout_seconds()) - blocked_time;
+  for (proto::BlockingNode& node : nodes) node.set_blocked_seconds(std::chrono::duration<double>(blocked_time).count());
+  job.set_late_nodes(nodes);
+  if (remaining_time <= Milliseconds(0)) throw make_timeout_error(parameters, nodes);
+  leader.runtime.sleep_for(std::min(duration, remaining_time), job.stop_source.get_token());
+  if (job.stop_source.stop_requested()) {
+    throw Error(ErrorCode::kCancelled, "job_id={} stopped while it waited for late sites", job.job_id);
+  }
+}
+
+// Repeats `operation` while the catalog has no quorum. Throws as wait_for_nodes does.
+void wait_for_catalog(const LeaderContext& leader, ActiveJob& job, const proto::JobRecord& record,
+                      const std::function<void()>& operation) {
+  while (true) {
+    std::string reason;
+    try {
+      operation();
+      job.set_late_nodes({});
+      return;
+    } catch (const Error& error) {
+      if (error.get_code() != ErrorCode::kUnavailable && error.get_code() != ErrorCode::kResourceExhausted) throw;
+      reason = error.what();
+    }
+    wait_for_nodes(leader, job, record, {make_blocking_node("catalog", reason)}, kCatalogPollInterval);
+  }
+}
+
+// Returns the job whose plan `record` may inherit, or the empty string.
+std::string choose_plan_source(const LeaderContext& leader, ActiveJob& job, const proto::JobRecord& record) {
+  const std::string& start_job_id = get_start_job_id(record);
+  if (start_job_id.empty()) return {};
+  bool can_inherit = false;
+  job.context.retry_operation([&] {
+    if (describe_plan_parameters(leader.store.get_job(start_job_id).specification()) !=
+        describe_plan_parameters(record.specification())) {
+      return;
+    }
+    const Locked<JobIndex> job_index = leader.lifecycle.lock_partial_job_index();
+    can_inherit = !has_purged_lineage(*leader.catalog.read_state(), *job_index, start_job_id);
+  });
+  return can_inherit ? start_job_id : std::string();
+}
+
+// Waits for late sites, commits the job's pin, stores its versions and returns them.
+proto::VersionList commit_pin(const LeaderContext& leader, ActiveJob& job, const proto::JobRecord& record) {
+  std::optional<proto::JobRecord> cluster_job;
+  job.context.retry_operation([&] { cluster_job = load_cluster_job(leader.store, record); });
+  std::optional<JobSelection> selection;
+  const auto select_rows = [&](const CatalogState& state) {
+    if (!selection || selection->index != state.get_index()) {
+      selection = select_job_rows(leader.config, state, record, cluster_job);
+    }
+    return selection->late_sites.empty();
+  };
+  const auto plan_pin = [&](const CatalogState& state) {
+    if (!select_rows(state)) return proto::CatalogEntry();
+    proto::CatalogEntry entry = plan_job_pin(state, job.job_id, record.specification().parameters().dataset(),
+                                             selection->record.versions(), leader.runtime.get_unix_time().count());
+    for (proto::JobChange& change : *entry.mutable_job_changes()) change.set_series(record.series());
+    return entry;
+  };
+  while (true) {
+    // A job that waits for a late site costs no round.
+    if (const bool is_ready = select_rows(*leader.catalog.read_state()); is_ready) {
+      wait_for_catalog(leader, job, record, [&] { leader.catalog.commit_entry(plan_pin); });
+    }
+    if (selection->late_sites.empty()) break;
+    wait_for_nodes(leader, job, record, selection->late_sites, kCatalogPollInterval);
+  }
+  const proto::JobRecord& pinned = selection->record;
+  const bool can_reuse_rows =
+      record.specification().parameters().kind() == proto::JOB_KIND_CLUSTER && !record.has_original();
+  const std::string plan_source_job_id =
+      can_reuse_rows ? choose_plan_source(leader, job, record) : record.plan_source_job_id();
+  const std::uint64_t pin_index = can_reuse_rows ? leader.catalog.read_state()->get_index() : 0;
+  leader.lifecycle.update_active_job(job, [&](proto::JobRecord& stored) {
+    stored.set_pin_index(pin_index);
+    stored.set_plan_source_job_id(plan_source_job_id);
+    *stored.mutable_versions() = pinned.versions();
+    *stored.mutable_schema() = pinned.schema();
+    stored.set_first_partition(pinned.first_partition());
+    stored.set_last_partition(pinned.last_partition());
+  });
+  return pinned.versions();
+}
+
+void clear_pin(const LeaderContext& leader, const proto::JobRecord& record) {
+  proto::VersionList versions;
+  for (const proto::Region& region : record.specification().regions()) {
+    for (const std::string& site : region.sites()) versions.add_versions()->set_site(site);
+  }
+  leader.catalog.commit_entry([&](const CatalogState& state) {
+    return plan_job_pin(state, record.specification().job_id(), record.specification().parameters().dataset(), versions,
+                        leader.runtime.get_unix_time().count());
+  });
+}
+
+// Returns true if the log has every watermark in `replies`. Otherwise waits until those holders no longer answer with
+// such a watermark, and returns false.
+bool check_watermarks(const LeaderContext& leader, ActiveJob& job, const proto::JobRecord& record,
+                      proto::VersionList replies) {
+  bool has_diverged = false;
+  for (Milliseconds interval = kCatalogPollInterval;; interval = std::min(2 * interval, kMaxProbeInterval)) {
+    std::vector<proto::BlockingNode> nodes;
+    std::vector<proto::HolderProbe> probes;
+    std::set<std::pair<std::string, std::string>> checked_holders;
+    for (const proto::SiteVersion& reply : replies.versions()) {
+      const std::string& holder = reply.holders().empty() ? reply.site() : reply.holders(0);
+      if (!checked_holders.emplace(reply.site(), holder).second) continue;
+      try {
+        wait_for_catalog(leader, job, record, [&] { leader.catalog.check_watermark(reply.watermark(), holder); });
+      } catch (const Error& error) {
+        if (error.get_code() != ErrorCode::kDataLoss) throw;
+        nodes.push_back(make_blocking_node(holder, error.what()));
+        probes.emplace_back().set_site(reply.site());
+        probes.back().set_holder(holder);
+      }
+    }
+    if (nodes.empty()) return !has_diverged;
+    // The pin may lack rows that the operator is about to adopt, so no leader may resume from it.
+    if (!has_diverged && !record.has_fixed_versions())
+      wait_for_catalog(leader, job, record, [&] { clear_pin(leader, record); });
+    has_diverged = true;
+    wait_for_nodes(leader, job, record, nodes, interval);
+    replies = job.get_runner()->probe_holders(probes);
+  }
+}
+
 }  // namespace
 
-std::vector<proto::SiteHolders> JobLifecycle::find_late_holders(ActiveJob& job, const std::vector<std::string>& sites) {
-  std::unique_lock lock(mutex_);
+std::vector<proto::SiteHolders> find_late_holders(const LeaderContext& leader, ActiveJob& job,
+                                                  const std::vector<std::string>& sites) {
+  auto lock = leader.lifecycle.lock_active_jobs();
   const std::string dataset = job.record.specification().parameters().dataset();
   proto::VersionList stored;
   for (const proto::SiteVersion& version : job.record.versions().versions()) {
@@ -104,7 +238,7 @@ std::vector<proto::SiteHolders> JobLifecycle::find_late_holders(ActiveJob& job, 
   }
   lock.unlock();
   const proto::VersionList current =
-      select_holders(config_, catalog_.read_state()->get_dataset(dataset), stored).versions;
+      select_holders(leader.config, leader.catalog.read_state()->get_dataset(dataset), stored).versions;
   std::vector<proto::SiteHolders> late_holders;
   for (const auto& [before, after] : std::views::zip(stored.versions(), current.versions())) {
     proto::SiteHolders added;
@@ -117,137 +251,13 @@ std::vector<proto::SiteHolders> JobLifecycle::find_late_holders(ActiveJob& job, 
   return late_holders;
 }
 
-void JobLifecycle::wait_for_nodes(ActiveJob& job, const proto::JobRecord& record,
-                                  std::vector<proto::BlockingNode> nodes, Milliseconds duration) {
-  const proto::JobParameters& parameters = record.specification().parameters();
-  const Milliseconds blocked_time = runtime_.get_unix_time() - Milliseconds(record.submit_unix_ms());
-  const Milliseconds remaining_time = std::chrono::seconds(parameters.site_timeout_seconds()) - blocked_time;
-  for (proto::BlockingNode& node : nodes) node.set_blocked_seconds(std::chrono::duration<double>(blocked_time).count());
-  job.set_late_nodes(nodes);
-  if (remaining_time <= Milliseconds(0)) throw make_timeout_error(parameters, nodes);
-  runtime_.sleep_for(std::min(duration, remaining_time), job.stop_source.get_token());
-  if (job.stop_source.stop_requested()) {
-    throw Error(ErrorCode::kCancelled, "job_id={} stopped while it waited for late sites", job.job_id);
-  }
-}
-
-void JobLifecycle::wait_for_catalog(ActiveJob& job, const proto::JobRecord& record,
-                                    const std::function<void()>& operation) {
-  while (true) {
-    std::string reason;
-    try {
-      operation();
-      job.set_late_nodes({});
-      return;
-    } catch (const Error& error) {
-      if (error.get_code() != ErrorCode::kUnavailable && error.get_code() != ErrorCode::kResourceExhausted) throw;
-      reason = error.what();
-    }
-    wait_for_nodes(job, record, {make_blocking_node("catalog", reason)}, kCatalogPollInterval);
-  }
-}
-
-std::string JobLifecycle::choose_plan_source(ActiveJob& job, const proto::JobRecord& record) {
-  const std::string& start_job_id = get_start_job_id(record);
-  if (start_job_id.empty()) return {};
-  bool can_inherit = false;
-  job.context.retry_operation([&] {
-    if (describe_plan_parameters(store_.get_job(start_job_id).specification()) !=
-        describe_plan_parameters(record.specification())) {
-      return;
-    }
-    const Locked<JobIndex> job_index = lock_partial_job_index();
-    can_inherit = !has_purged_lineage(*catalog_.read_state(), *job_index, start_job_id);
-  });
-  return can_inherit ? start_job_id : std::string();
-}
-
-proto::VersionList JobLifecycle::commit_pin(ActiveJob& job, const proto::JobRecord& record) {
-  std::optional<proto::JobRecord> cluster_job;
-  job.context.retry_operation([&] { cluster_job = load_cluster_job(store_, record); });
-  std::optional<JobSelection> selection;
-  const auto select_rows = [&](const CatalogState& state) {
-    if (!selection || selection->index != state.get_index()) {
-      selection = select_job_rows(config_, state, record, cluster_job);
-    }
-    return selection->late_sites.empty();
-  };
-  const auto plan_pin = [&](const CatalogState& state) {
-    if (!select_rows(state)) return proto::CatalogEntry();
-    proto::CatalogEntry entry = plan_job_pin(state, job.job_id, record.specification().parameters().dataset(),
-                                             selection->record.versions(), runtime_.get_unix_time().count());
-    for (proto::JobChange& change : *entry.mutable_job_changes()) change.set_series(record.series());
-    return entry;
-  };
-  while (true) {
-    // A job that waits for a late site costs no round.
-    if (const bool is_ready = select_rows(*catalog_.read_state()); is_ready) {
-      wait_for_catalog(job, record, [&] { catalog_.commit_entry(plan_pin); });
-    }
-    if (selection->late_sites.empty()) break;
-    wait_for_nodes(job, record, selection->late_sites, kCatalogPollInterval);
-  }
-  const proto::JobRecord& pinned = selection->record;
-  const bool can_reuse_rows =
-      record.specification().parameters().kind() == proto::JOB_KIND_CLUSTER && !record.has_original();
-  const std::string plan_source_job_id = can_reuse_rows ? choose_plan_source(job, record) : record.plan_source_job_id();
-  const std::uint64_t pin_index = can_reuse_rows ? catalog_.read_state()->get_index() : 0;
-  update_active_job(job, [&](proto::JobRecord& stored) {
-    stored.set_pin_index(pin_index);
-    stored.set_plan_source_job_id(plan_source_job_id);
-    *stored.mutable_versions() = pinned.versions();
-    *stored.mutable_schema() = pinned.schema();
-    stored.set_first_partition(pinned.first_partition());
-    stored.set_last_partition(pinned.last_partition());
-  });
-  return pinned.versions();
-}
-
-void JobLifecycle::clear_pin(const proto::JobRecord& record) {
-  proto::VersionList versions;
-  for (const proto::Region& region : record.specification().regions()) {
-    for (const std::string& site : region.sites()) versions.add_versions()->set_site(site);
-  }
-  catalog_.commit_entry([&](const CatalogState& state) {
-    return plan_job_pin(state, record.specification().job_id(), record.specification().parameters().dataset(), versions,
-                        runtime_.get_unix_time().count());
-  });
-}
-
-bool JobLifecycle::check_watermarks(ActiveJob& job, const proto::JobRecord& record, proto::VersionList replies) {
-  bool has_diverged = false;
-  for (Milliseconds interval = kCatalogPollInterval;; interval = std::min(2 * interval, kMaxProbeInterval)) {
-    std::vector<proto::BlockingNode> nodes;
-    std::vector<proto::HolderProbe> probes;
-    std::set<std::pair<std::string, std::string>> checked_holders;
-    for (const proto::SiteVersion& reply : replies.versions()) {
-      const std::string& holder = reply.holders().empty() ? reply.site() : reply.holders(0);
-      if (!checked_holders.emplace(reply.site(), holder).second) continue;
-      try {
-        wait_for_catalog(job, record, [&] { catalog_.check_watermark(reply.watermark(), holder); });
-      } catch (const Error& error) {
-        if (error.get_code() != ErrorCode::kDataLoss) throw;
-        nodes.push_back(make_blocking_node(holder, error.what()));
-        probes.emplace_back().set_site(reply.site());
-        probes.back().set_holder(holder);
-      }
-    }
-    if (nodes.empty()) return !has_diverged;
-    // The pin may lack rows that the operator is about to adopt, so no leader may resume from it.
-    if (!has_diverged && !record.has_fixed_versions()) wait_for_catalog(job, record, [&] { clear_pin(record); });
-    has_diverged = true;
-    wait_for_nodes(job, record, nodes, interval);
-    replies = job.get_runner()->probe_holders(probes);
-  }
-}
-
-void JobLifecycle::add_pin_bytes(const std::string& job_id, proto::JobProgress& progress) {
-  auto state = catalog_.read_state();
+void add_pin_bytes(const LeaderContext& leader, const std::string& job_id, proto::JobProgress& progress) {
+  auto state = leader.catalog.read_state();
   const JobPin* pin = state->find_job(job_id);
   if (pin == nullptr || pin->selections.empty()) return;
   const std::uint64_t index = pin->selections.front().index;
   state.unlock();
-  for (proto::LinkBytes& added : list_entry_links_(index)) {
+  for (proto::LinkBytes& added : leader.list_entry_links(index)) {
     added.set_step("pin");
     const std::uint64_t size_bytes = added.downstream_bytes() + added.upstream_bytes();
     proto::ByteTotals& totals = *progress.mutable_bytes();
@@ -266,18 +276,19 @@ void JobLifecycle::add_pin_bytes(const std::string& job_id, proto::JobProgress& 
   }
 }
 
-void JobLifecycle::pin_job(ActiveJob& job, const proto::JobRecord& record) {
+void pin_job(const LeaderContext& leader, ActiveJob& job, const proto::JobRecord& record) {
   const proto::JobParameters& parameters = record.specification().parameters();
   while (parameters.kind() != proto::JOB_KIND_RECLUSTER) {
-    const proto::VersionList versions = commit_pin(job, record);
-    check_memory(compute_job_size(record.specification(), versions), config_.limits);
+    const proto::VersionList versions = commit_pin(leader, job, record);
+    check_memory(compute_job_size(record.specification(), versions), leader.config.limits);
     std::vector<proto::HolderProbe> probes;
     if (!record.has_fixed_versions()) {
-      probes = list_holder_probes(config_, catalog_.read_state()->get_dataset(parameters.dataset()), versions);
+      probes =
+          list_holder_probes(leader.config, leader.catalog.read_state()->get_dataset(parameters.dataset()), versions);
     }
-    if (check_watermarks(job, record, job.get_runner()->pin_versions(versions, probes))) break;
+    if (check_watermarks(leader, job, record, job.get_runner()->pin_versions(versions, probes))) break;
   }
-  update_active_job(job, [&](proto::JobRecord& stored) {
+  leader.lifecycle.update_active_job(job, [&](proto::JobRecord& stored) {
     if (stored.state() == proto::JOB_STATE_PINNING) stored.set_state(proto::JOB_STATE_QUEUED);
   });
 }

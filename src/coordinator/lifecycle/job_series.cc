@@ -1,10 +1,10 @@
-// A series is a named chain of cluster jobs, each of which starts warm from the last done one (docs/nightly.md). The
-// catalog lists its jobs in the order of their pins, which precede their results, so a restored job store cannot hide
-// one.
+#include "coordinator/lifecycle/job_series.h"
+
 #include <ranges>
 
 #include "coordinator/lifecycle/active_job.h"
-#include "coordinator/lifecycle/job_lifecycle.h"
+#include "coordinator/lifecycle/plan_lineage.h"
+#include "coordinator/lifecycle/series_centers.h"
 
 namespace coreset {
 namespace {
@@ -25,11 +25,10 @@ bool is_lost_job(const proto::JobRecord& record) {
 
 }  // namespace
 
-std::optional<proto::JobRecord> JobLifecycle::find_unfinished_job(const std::string& dataset,
-                                                                  const std::string& series) {
-  load_jobs();
-  const std::scoped_lock lock(mutex_);
-  for (const auto& job : jobs_ | std::views::values) {
+std::optional<proto::JobRecord> find_unfinished_job(const LeaderContext& leader, const std::string& dataset,
+                                                    const std::string& series) {
+  leader.lifecycle.load_jobs();
+  for (const auto jobs = leader.lifecycle.lock_active_jobs(); const auto& job : *jobs | std::views::values) {
     const proto::JobRecord& record = job->record;
     if (!is_final_state(record.state()) && record.series() == series &&
         record.specification().parameters().dataset() == dataset) {
@@ -39,27 +38,61 @@ std::optional<proto::JobRecord> JobLifecycle::find_unfinished_job(const std::str
   return std::nullopt;
 }
 
-std::string JobLifecycle::find_series_head(const std::string& dataset, const std::string& series) {
+std::optional<proto::JobRecord> find_series_head(const LeaderContext& leader, const std::string& dataset,
+                                                 const std::string& series) {
   for (std::size_t skipped_count = 0;; ++skipped_count) {
     std::string job_id;
+    bool has_result = false;
     {
-      const auto state = catalog_.read_state();
+      const auto state = leader.catalog.read_state();
       const auto& all_series = state->get_dataset(dataset).series;
       const auto entry = all_series.find(series);
       if (entry == all_series.end() || skipped_count >= entry->second.size()) return {};
       job_id = entry->second[entry->second.size() - 1 - skipped_count];
+      has_result = state->find_job(job_id)->has_result;
     }
     proto::JobRecord record;
     try {
-      record = get_record(job_id);
+      record = leader.lifecycle.get_record(job_id);
     } catch (const Error& error) {
       if (error.get_code() != ErrorCode::kNotFound) throw;
       refuse_lost_head(series, job_id, "was deleted");
     }
     if (is_lost_job(record)) refuse_lost_head(series, job_id, "the job store has lost");
-    if (record.state() != proto::JOB_STATE_DONE) continue;
-    if (record.is_deleted()) refuse_lost_head(series, job_id, "was deleted");
-    return job_id;
+    if (record.state() != proto::JOB_STATE_DONE) {
+      if (!has_result) continue;
+      refuse_lost_head(series, job_id, "had a result, but is no longer done, as after a restore of the job store");
+    }
+    if (record.is_deleted() && record.series_centers().empty()) refuse_lost_head(series, job_id, "was deleted");
+    return record;
+  }
+}
+
+std::string select_series_centers(const LeaderContext& leader, const proto::JobRecord& record) {
+  if (record.is_deleted() || record.series().empty() || !record.has_result()) return {};
+  {
+    const std::string& job_id = record.specification().job_id();
+    const Locked<JobIndex> job_index = leader.lifecycle.lock_partial_job_index();
+    const auto state = leader.catalog.read_state();
+    // Without a purge, the client may be deleting the job because its centers are bad.
+    if (!is_series_head(*state, record.specification().parameters().dataset(), record.series(), job_id) ||
+        !has_purged_lineage(*state, *job_index, job_id, &JobSummary::start_job_id)) {
+      return {};
+    }
+  }
+  return encode_series_centers(leader.store, record);
+}
+
+void clear_series_centers(const LeaderContext& leader) {
+  std::vector<std::string> job_ids;
+  for (const auto job_index = leader.lifecycle.lock_job_index(); const JobSummary* job : job_index->list_jobs()) {
+    if (!job->continued_series.empty() &&
+        !is_series_head(*leader.catalog.read_state(), job->dataset, job->continued_series, job->job_id)) {
+      job_ids.push_back(job->job_id);
+    }
+  }
+  for (const std::string& job_id : job_ids) {
+    leader.lifecycle.update_job(job_id, [](proto::JobRecord& stored) { stored.clear_series_centers(); });
   }
 }
 

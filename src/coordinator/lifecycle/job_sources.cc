@@ -6,8 +6,8 @@
 #include "base/feature_names.h"
 #include "base/matrix_operations.h"
 #include "base/message.h"
-#include "coordinator/lifecycle/derived_jobs.h"
-#include "coordinator/lifecycle/job_admission.h"
+#include "coordinator/admission/derived_jobs.h"
+#include "coordinator/admission/job_admission.h"
 #include "coordinator/results/stored_centers.h"
 #include "coordinator/results/stored_parts.h"
 
@@ -57,6 +57,15 @@ std::string encode_initial_centers(Float64MatrixView centers, std::uint32_t k) {
   return stored.SerializeAsString();
 }
 
+Float64Matrix decode_initial_centers(const std::string& blob) {
+  const auto stored = parse_message<proto::StoredInitialCenters>(blob);
+  check_argument(stored.format_version() == kInitialCentersFormatVersion,
+                 "cannot read initial_centers: format_version={}, expected {}; upgrade this program",
+                 stored.format_version(), kInitialCentersFormatVersion);
+  check_stored_fields(stored.dimension() > 0, "dimensions");
+  return parse_as_float64(stored.centers(), true, stored.dimension(), "centers");
+}
+
 LoadedSources::LoadedSources(JobStore& store, Runtime& runtime, StoredJobContext& context,
                              const proto::JobRecord& record, std::stop_token stop_token)
     : store_(store), runtime_(runtime), context_(context), stop_token_(std::move(stop_token)) {
@@ -65,7 +74,7 @@ LoadedSources::LoadedSources(JobStore& store, Runtime& runtime, StoredJobContext
     const proto::JobRecord source = load_record(parameters.source_job_id());
     check_same_features("use the centers of", record, source);
     // The counts of an assign job may be those of other rows than the coreset's, and a recluster job has fewer centers.
-    const bool needs_coreset_job = parameters.kind() == proto::JOB_KIND_RECLUSTER &&
+    const bool needs_coreset_job = parameters.kind() == proto::JOB_KIND_RECLUSTER && !parameters.is_nested() &&
                                    source.specification().parameters().kind() != proto::JOB_KIND_CLUSTER;
     sources_.source = load_job(needs_coreset_job ? load_record(source.result().coreset_job_id()) : source);
   }
@@ -115,14 +124,10 @@ const SourceJob* LoadedSources::load_job(const proto::JobRecord& record) {
 }
 
 const SourceJob* LoadedSources::load_initial_centers(std::uint32_t dimension) {
-  const auto stored = parse_message<proto::StoredInitialCenters>(load_required_blob(context_, kInitialCentersKey));
-  check_argument(stored.format_version() == kInitialCentersFormatVersion,
-                 "cannot read initial_centers: format_version={}, expected {}; upgrade this program",
-                 stored.format_version(), kInitialCentersFormatVersion);
-  check_argument(stored.dimension() == dimension, "initial_centers has dimension={}, expected {}", stored.dimension(),
-                 dimension);
-  return &jobs_.emplace_back(
-      SourceJob{.centers = parse_as_float64(stored.centers(), true, dimension, "centers"), .coreset_blobs = context_});
+  Float64Matrix centers = decode_initial_centers(load_required_blob(context_, kInitialCentersKey));
+  check_argument(centers.get_dimension() == dimension, "initial_centers has dimension={}, expected {}",
+                 centers.get_dimension(), dimension);
+  return &jobs_.emplace_back(SourceJob{.centers = std::move(centers), .coreset_blobs = context_});
 }
 
 }  // namespace coreset

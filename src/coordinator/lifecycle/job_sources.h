@@ -22,6 +22,7 @@ inline constexpr const char* kInitialFeatureNamesKey = "initial_feature_names";
 
 // Returns the centers' blob. Throws kInvalidArgument unless `centers` has 1 to `k` finite rows.
 [[nodiscard]] std::string encode_initial_centers(Float64MatrixView centers, std::uint32_t k);
+[[nodiscard]] Float64Matrix decode_initial_centers(const std::string& blob);
 
 // Loads and owns what a job takes from earlier jobs and from its client. Not thread-safe.
 class LoadedSources {

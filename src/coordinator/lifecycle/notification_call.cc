@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "algorithm/plan/message_bounds.h"
+#include "algorithm/budget/message_bounds.h"
 #include "base/message.h"
 #include "rpc/retry.h"
 

@@ -35,7 +35,8 @@ std::string describe_plan_parameters(const proto::JobSpecification& specificatio
                      parameters.dataset());
 }
 
-bool has_purged_lineage(const CatalogState& state, const JobIndex& job_index, const std::string& job_id) {
+bool has_purged_lineage(const CatalogState& state, const JobIndex& job_index, const std::string& job_id,
+                        std::string JobSummary::* predecessor) {
   const JobSummary* job = job_index.find_job(job_id);
   if (job == nullptr) return true;
   std::vector<const SiteState*> purged_sites;
@@ -43,7 +44,7 @@ bool has_purged_lineage(const CatalogState& state, const JobIndex& job_index, co
     if (std::ranges::any_of(site.partitions, &PartitionState::is_purged)) purged_sites.push_back(&site);
   }
   if (purged_sites.empty()) return false;
-  for (; job != nullptr && !job->is_damaged; job = job_index.find_job(job->plan_source_job_id)) {
+  for (; job != nullptr && !job->is_damaged; job = job_index.find_job(job->*predecessor)) {
     // A job without a pin has not read a row yet.
     const JobPin* pin = state.find_job(job->job_id);
     if (pin == nullptr) return job->state != proto::JOB_STATE_PINNING;
@@ -53,7 +54,7 @@ bool has_purged_lineage(const CatalogState& state, const JobIndex& job_index, co
       const auto is_purged = [&](PartitionNumber number) { return site->get_partition(number).is_purged(); };
       if (std::ranges::any_of(decode_partition_runs(*selection->runs, site->partitions.size()), is_purged)) return true;
     }
-    if (job->plan_source_job_id.empty()) return false;
+    if ((job->*predecessor).empty()) return false;
   }
   return true;
 }

@@ -16,8 +16,10 @@ namespace coreset {
 // Jobs with equal descriptions can use one plan.
 [[nodiscard]] std::string describe_plan_parameters(const proto::JobSpecification& specification);
 
-// Returns whether a job of the lineage of `job_id` has selected a purged partition, or may have.
-[[nodiscard]] bool has_purged_lineage(const CatalogState& state, const JobIndex& job_index, const std::string& job_id);
+// Returns whether a job of the lineage of `job_id` has selected a purged partition, or may have. The lineage
+// follows the member `predecessor`.
+[[nodiscard]] bool has_purged_lineage(const CatalogState& state, const JobIndex& job_index, const std::string& job_id,
+                                      std::string JobSummary::* predecessor = &JobSummary::plan_source_job_id);
 
 // Returns the unfinished jobs, and the recent ones whose slices a later job is likely to use: of each series, a few
 // done jobs that have no successor in it, and the jobs that ended without a result since. Omits deleted jobs and those

@@ -22,7 +22,7 @@ class PlanLineageTest : public JobLifecycleTest {
 
   std::string pin_job(const proto::JobParameters& parameters) {
     std::string job_id = submit_job(parameters);
-    lifecycle->advance_job(job_id);
+    jobs->scheduler.advance_job(job_id);
     return job_id;
   }
 
@@ -43,7 +43,7 @@ class PlanLineageTest : public JobLifecycleTest {
   }
 
   void wait_for_pending_nodes(const std::vector<std::string>& relays, const std::vector<std::string>& sites) {
-    CacheNotifier& notifier = lifecycle->get_cache_notifier();
+    CacheNotifier& notifier = jobs->cache_notifier;
     const auto list_pending_nodes = [&] {
       return std::pair(notifier.list_pending_relays(get_last_purge_index()),
                        notifier.list_pending_sites(get_last_purge_index()));
@@ -75,7 +75,7 @@ TEST_F(PlanLineageTest, PurgeOfAPartitionThatOnlyADeletedAncestorReadEndsTheInhe
   job_ids.push_back(run_night(job_ids.back()));
   cluster.drop_partition("east/0", "read", false);
   for (int night = 0; night < 2; ++night) job_ids.push_back(run_night(job_ids.back()));
-  for (int night = 0; night < 3; ++night) lifecycle->delete_job(job_ids[night]);
+  for (int night = 0; night < 3; ++night) jobs->deleter.delete_job(job_ids[night]);
   cluster.ingest_rows("east/0", 5, "unread");
   cluster.drop_partition("east/0", "unread", true);
   const std::string last_heir_id = run_night(job_ids.back());
@@ -97,9 +97,9 @@ TEST_F(PlanLineageTest, RestartedJobAndRerunKeepTheDecisionAfterAPurge) {
   restart_coordinator();
   run_jobs();
   EXPECT_EQ(get_plan_source(heir_id), first_id);
-  lifecycle->delete_job(first_id);
-  const std::string rerun_id = lifecycle->rerun_job(heir_id, "").specification().job_id();
-  lifecycle->delete_job(heir_id);
+  jobs->deleter.delete_job(first_id);
+  const std::string rerun_id = jobs->submitter.rerun_job(heir_id, "").specification().job_id();
+  jobs->deleter.delete_job(heir_id);
   const std::string expected_digest = store->get_job(rerun_id).original().digest();
   run_jobs();
   EXPECT_EQ(get_plan_source(rerun_id), first_id);
@@ -115,7 +115,7 @@ TEST_F(PlanLineageTest, RelayKeepsTheFilesOfTheNewestJobOfEachSeriesUntilItsDele
   write_file(first_id, "shared");
   const std::string cancelled_id = pin_job(make_warm_parameters(first_id));
   ASSERT_TRUE(has_file(cancelled_id, "shared"));
-  lifecycle->cancel_job(cancelled_id);
+  jobs->lifecycle.cancel_job(cancelled_id);
   run_jobs();
   ASSERT_TRUE(has_file(first_id, "expired"));
 
@@ -123,12 +123,12 @@ TEST_F(PlanLineageTest, RelayKeepsTheFilesOfTheNewestJobOfEachSeriesUntilItsDele
   ASSERT_TRUE(has_file(second_id, "shared"));
   run_jobs();
   EXPECT_FALSE(has_file(second_id, "expired"));
-  for (const std::string& job_id : {first_id, cancelled_id}) lifecycle->delete_job(job_id);
+  for (const std::string& job_id : {first_id, cancelled_id}) jobs->deleter.delete_job(job_id);
   run_jobs();
   EXPECT_TRUE(has_file(second_id, "shared"));
 
   cluster.set_reachable("west-relay", false);
-  lifecycle->delete_job(second_id);
+  jobs->deleter.delete_job(second_id);
   run_jobs();
   EXPECT_FALSE(store->get_job(second_id).is_released());
   restart_coordinator();

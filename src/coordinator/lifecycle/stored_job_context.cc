@@ -39,6 +39,18 @@ std::set<std::string> StoredJobContext::link_blobs(const std::vector<std::string
   return present_keys;
 }
 
+void StoredJobContext::check_free_space(std::uint64_t size_bytes) {
+  const auto check_size = [&] {
+    const std::uint64_t free_bytes = store_.get_free_bytes().value_or(size_bytes);
+    if (free_bytes >= size_bytes) return;
+    throw Error(ErrorCode::kResourceExhausted,
+                "job_id={} needs size_bytes={} for its result, but the job store's disk has free_bytes={}; delete "
+                "older jobs, enlarge the disk, or raise epsilon",
+                job_id_, size_bytes, free_bytes);
+  };
+  retry_operation(check_size, site_timeout_);
+}
+
 std::vector<std::unique_ptr<BlobReader>> StoredJobContext::open_cached_jobs() {
   std::vector<proto::JobRecord> records;
   retry_operation([&] {

@@ -20,9 +20,10 @@ class StoredJobContext final : public JobContext {
                    std::stop_token stop_token);
 
   [[nodiscard]] std::optional<std::string> load_blob(const std::string& key) override;
-  // Both throw kResourceExhausted if the store's disk stays full for the job's site_timeout_seconds.
+  // These three throw kResourceExhausted if the store's disk stays full for the job's site_timeout_seconds.
   void store_blobs(const std::map<std::string, std::string_view>& blobs) override;
   std::set<std::string> link_blobs(const std::vector<std::string>& keys) override;
+  void check_free_space(std::uint64_t size_bytes) override;
   // Sets the job from which link_blobs links, or none if `job_id` is empty. Not concurrently with link_blobs.
   void set_link_source(std::string job_id) { link_source_job_id_ = std::move(job_id); }
   // Returns none for a rerun, which must prove that the sites still have the rows.

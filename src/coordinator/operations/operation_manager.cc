@@ -8,6 +8,7 @@
 #include "base/message.h"
 #include "base/task_context.h"
 #include "coordinator/lifecycle/job_sources.h"
+#include "coordinator/operations/holder_rotation.h"
 #include "coordinator/operations/partition_drop.h"
 #include "proto/relay_call.pb.h"
 #include "rpc/site_status.h"
@@ -149,6 +150,22 @@ OperationView OperationManager::wait_for_operation(const std::string& operation_
   return *view;
 }
 
+std::vector<proto::OperationRecord> OperationManager::list_running_operations(const std::string& dataset) {
+  std::vector<proto::OperationRecord> records;
+  for (const auto operations = *operations_.lock(); const auto& operation : operations | std::views::values) {
+    const auto view = operation->view.lock();
+    if (view->record.parameters().dataset() == dataset) records.push_back(view->record);
+  }
+  return records;
+}
+
+bool OperationManager::is_ingest_running(const std::string& dataset, const std::string& site) {
+  return std::ranges::any_of(list_running_operations(dataset), [&](const proto::OperationRecord& record) {
+    const auto entry = std::ranges::find(record.sites(), site, &proto::OperationSite::name);
+    return record.kind() == proto::OPERATION_KIND_INGEST && entry != record.sites().end() && is_running(*entry);
+  });
+}
+
 OperationView OperationManager::cancel_operation(const std::string& operation_id) {
   const std::shared_ptr<ActiveOperation> operation = find_operation(operation_id);
   store_results(*operation, {}, true);
@@ -191,8 +208,9 @@ void OperationManager::run_operation(ActiveOperation& operation) {
     const proto::OperationRecord record = operation.view.lock()->record;
     std::map<const RegionConfig*, std::vector<std::string>> groups;
     for (const proto::OperationSite& site : record.sites() | std::views::filter(is_running)) {
-      const bool uses_node = record.kind() != proto::OPERATION_KIND_DROP && nodes_.contains(site.name());
-      groups[uses_node ? nodes_.at(site.name()) : nullptr].push_back(site.name());
+      const std::vector<std::string> holders =
+          list_operation_holders(*catalog_.read_state(), nodes_, record.kind(), record.parameters(), site.name());
+      groups[holders.empty() ? nullptr : nodes_.at(holders.front())].push_back(site.name());
     }
     try {
       run_concurrently(runtime_, groups.size(), groups.size(), [&](std::size_t index) {
@@ -212,14 +230,29 @@ void OperationManager::run_sites(ActiveOperation& operation, const RegionConfig*
   *request.mutable_operation() = make_site_operation(operation.view.lock()->record);
   const std::chrono::seconds timeout(request.operation().parameters().site_timeout_seconds());
   std::map<std::string, SiteTimers> timers;
+  std::map<std::string, HolderRotation> rotations;
+  for (const std::string& site : sites) rotations.try_emplace(site, site, request.operation().kind());
   std::size_t relay_index = 0;
   Milliseconds wait = kFirstWait;
   Milliseconds retry_delay = kFirstRetryDelay;
   while (!sites.empty() && !stop_token.stop_requested()) {
     request.mutable_sites()->Assign(sites.begin(), sites.end());
     request.mutable_operation()->set_wait_ms(std::min<Milliseconds>(wait, timeout).count());
-    const std::vector<proto::SiteStatus> statuses = poll_sites(request, region, relay_index, stop_token);
+    request.clear_holders();
+    for (const std::string& site : sites) {
+      const std::string holder = rotations.at(site).choose_holder(list_operation_holders(
+          *catalog_.read_state(), nodes_, request.operation().kind(), request.operation().parameters(), site));
+      if (!holder.empty() && holder != site) (*request.mutable_holders())[site] = holder;
+    }
+    std::vector<proto::SiteStatus> statuses = poll_sites(request, region, relay_index, stop_token);
     if (stop_token.stop_requested()) break;
+    for (auto&& [site, status] : std::views::zip(sites, statuses)) {
+      if (rotations.at(site).apply_status(status, runtime_.get_monotonic_time(), timeout)) {
+        status = {};
+        timers.erase(site);
+      }
+      if (request.holders().contains(site)) status.set_holder(request.holders().at(site));
+    }
     SiteResults results;
     for (const auto view = operation.view.lock(); const auto& [site, status] : std::views::zip(sites, statuses)) {
       view->blocking_reasons.erase(site);

@@ -10,7 +10,7 @@
 
 #include "base/guarded.h"
 #include "catalog/catalog_leader.h"
-#include "coordinator/lifecycle/site_location.h"
+#include "coordinator/admission/site_location.h"
 #include "job_store/operation_table.h"
 #include "rpc/transport.h"
 
@@ -52,6 +52,10 @@ class OperationManager {
     return table_.list_operations(limit);
   }
 
+  [[nodiscard]] std::vector<proto::OperationRecord> list_running_operations(const std::string& dataset);
+  // Whether an ingest operation awaits the site's result.
+  [[nodiscard]] bool is_ingest_running(const std::string& dataset, const std::string& site);
+
   // Interrupts the tasks without changing any operation.
   void stop();
 
@@ -69,7 +73,7 @@ class OperationManager {
   std::shared_ptr<ActiveOperation> open_operation(proto::OperationRecord record);
   std::shared_ptr<ActiveOperation> find_operation(const std::string& operation_id);
   void run_operation(ActiveOperation& operation);
-  // `region` is null for a drop, and for sites whose nodes are not configured.
+  // `region` is null for a drop, and for sites without a configured holder.
   void run_sites(ActiveOperation& operation, const RegionConfig* region, std::vector<std::string> sites);
   // Returns one status per site.
   std::vector<proto::SiteStatus> poll_sites(const proto::RegionOperation& request, const RegionConfig* region,

@@ -1,12 +1,14 @@
 #include "coordinator/operations/operation_request.h"
 
 #include <algorithm>
+#include <filesystem>
 #include <ranges>
 #include <set>
 
 #include "base/error.h"
-#include "coordinator/lifecycle/job_admission.h"
-#include "coordinator/lifecycle/site_location.h"
+#include "base/object_uri.h"
+#include "coordinator/admission/job_admission.h"
+#include "coordinator/admission/site_location.h"
 #include "rpc/node_name.h"
 
 namespace coreset {
@@ -14,17 +16,34 @@ namespace {
 
 // Each request to a relay or site repeats the parameters.
 constexpr std::size_t kMaxParameterSizeBytes = 256 << 10;
+// A table's files go to one site.
+constexpr std::size_t kMaxTableSizeBytes = 8 << 20;
 
 void validate_path(std::string_view parameter, const std::string& path) {
-  check_argument(path.starts_with('/') && escape_name(path) == path,
-                 "{}={:.200}, expected an absolute path without control characters, which each site resolves",
-                 parameter, escape_name(path));
+  // The record is stored and listed, so it must not hold credentials.
+  is_object_uri(path) ? check_uri_has_no_credentials(path) : void(normalize_location(path));
+  check_argument(
+      (path.starts_with('/') || is_object_uri(path)) && escape_name(path) == path,
+      "{}={:.200}, expected an absolute path or an s3:// URI without control characters, which each site resolves",
+      parameter, escape_name(path));
+}
+
+void validate_table(const proto::OperationParameters& parameters) {
+  validate_name("table_id", parameters.table_id());
+  check_argument(parameters.paths().empty() && !parameters.has_partition() && parameters.sites_size() == 1,
+                 "an ingest with table_id needs one entry in sites, and neither paths nor partition");
+  check_argument(!parameters.table_columns().empty() && !parameters.feature_columns().empty(),
+                 "an ingest with table_id needs table_columns and feature_columns");
+  for (const proto::TableFile& file : parameters.table_files()) {
+    validate_name("partition", file.partition());
+    validate_path("path", file.path());
+  }
 }
 
 void validate_parameters(proto::OperationKind kind, const proto::OperationParameters& parameters) {
-  check_argument(parameters.ByteSizeLong() <= kMaxParameterSizeBytes,
-                 "the parameters have size_bytes={}, expected at most {}", parameters.ByteSizeLong(),
-                 kMaxParameterSizeBytes);
+  const std::size_t max_size_bytes = parameters.has_table_id() ? kMaxTableSizeBytes : kMaxParameterSizeBytes;
+  check_argument(parameters.ByteSizeLong() <= max_size_bytes, "the parameters have size_bytes={}, expected at most {}",
+                 parameters.ByteSizeLong(), max_size_bytes);
   validate_name("dataset", parameters.dataset());
   check_argument(parameters.site_timeout_seconds() > 0, "site_timeout_seconds=0, expected at least 1");
   if (parameters.has_key()) validate_name("key", parameters.key());
@@ -35,7 +54,13 @@ void validate_parameters(proto::OperationKind kind, const proto::OperationParame
   for (const std::string& name : parameters.names()) validate_name("partition", name);
   for (const std::string& path : parameters.paths()) validate_path("path", path);
   if (kind == proto::OPERATION_KIND_INGEST) {
-    check_argument(!parameters.paths().empty(), "paths is empty, expected at least one path");
+    if (parameters.has_table_id() || !parameters.table_files().empty() || !parameters.table_columns().empty()) {
+      validate_table(parameters);
+    } else {
+      check_argument(!parameters.paths().empty(), "paths is empty, expected at least one path");
+    }
+    check_argument(!parameters.append() || (parameters.has_partition() && !parameters.replace()),
+                   "an ingest with append needs partition, and cannot have replace");
     check_argument(!parameters.has_delimiter() || parameters.delimiter().size() == 1,
                    "delimiter={:?}, expected one ASCII character", parameters.delimiter());
     check_argument(!parameters.decimal_comma() || !parameters.decimal_point(),
@@ -45,7 +70,7 @@ void validate_parameters(proto::OperationKind kind, const proto::OperationParame
                    "a drop needs exactly one of the partitions' names and `before`");
   } else {
     validate_path("output", parameters.output());
-    check_argument(parameters.output().contains("{site}"),
+    check_argument(std::filesystem::path(parameters.output()).lexically_normal().native().contains("{site}"),
                    "output={} lacks {{site}}, so sites that share a file system would replace each other's labels",
                    parameters.output());
   }

@@ -22,7 +22,8 @@ std::vector<std::string_view> select_names(const SiteState& site, const proto::O
   }
   for (const PartitionState* partition : site.list_current_partitions()) {
     const std::string& name = partition->get_name();
-    if (!name.starts_with(kUnnamedPrefix) && name != kNullPartitionName) names.emplace_back(name);
+    if (!name.starts_with(kUnnamedPrefix) && !has_parent_partition(name) && name != kNullPartitionName)
+      names.emplace_back(name);
   }
   check_range_is_unambiguous(names, parameters.before(), {});
   std::erase_if(names, [&](std::string_view name) {

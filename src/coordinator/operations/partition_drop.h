@@ -4,7 +4,7 @@
 
 #include "base/runtime.h"
 #include "catalog/catalog_leader.h"
-#include "coordinator/lifecycle/site_location.h"
+#include "coordinator/admission/site_location.h"
 #include "proto/operation.pb.h"
 
 namespace coreset {

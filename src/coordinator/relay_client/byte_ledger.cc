@@ -155,15 +155,22 @@ void ByteLedger::set_budget(const ByteBudget& budget, const proto::VersionList& 
   const bool is_loaded = state_.lock()->load_count > 0;
   const auto stored = parse_message<proto::StoredLedger>(is_loaded ? "" : context_.load_blob(kLedgerKey).value_or(""));
   std::map<std::string, std::uint64_t> row_bytes;
+  std::uint64_t total_row_bytes = 0;
   for (const proto::SiteVersion& version : versions.versions()) {
-    row_bytes[version.site()] = version.row_count() * (version.dimension() * sizeof(float) + 64);
+    total_row_bytes += row_bytes[version.site()] = version.row_count() * (version.dimension() * sizeof(float) + 64);
   }
   const auto state = state_.lock();
   state->budget = budget;
   for (const proto::Region& region : specification_.regions()) {
     std::uint64_t size_bytes = 0;
     for (const std::string& site : region.sites()) size_bytes += row_bytes[site] + kSiteOverheadBytes;
-    state->site_allowances[region.name()] = std::min(size_bytes, budget.total / kSiteAllowanceDivisor);
+    // All regions hold their allowances at once, so these must fit the budget together.
+    const double share = std::max(static_cast<double>(size_bytes) /
+                                      static_cast<double>(std::max({total_row_bytes, size_bytes, std::uint64_t{1}})),
+                                  1.0 / specification_.regions_size());
+    state->site_allowances[region.name()] =
+        std::min({size_bytes, budget.total / kSiteAllowanceDivisor,
+                  static_cast<std::uint64_t>(share / 2 * static_cast<double>(budget.total))});
   }
   if (is_loaded) return;
 

@@ -8,7 +8,7 @@
 #include <string>
 #include <tuple>
 
-#include "algorithm/plan/budget.h"
+#include "algorithm/budget/budget.h"
 #include "base/guarded.h"
 #include "base/runtime.h"
 #include "coordinator/relay_client/job_context.h"

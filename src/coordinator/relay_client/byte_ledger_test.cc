@@ -272,5 +272,27 @@ TEST_F(ByteLedgerTest, DemandWaitsForOpenReservationsBeforeItIsRefused) {
   EXPECT_TRUE(ledger_->reserve_bytes("local", demand));
 }
 
+TEST(ByteLedgerAllowanceTest, AllowancesOfManyRegionsFitTheBudgetTogether) {
+  proto::JobSpecification specification;
+  proto::VersionList versions;
+  for (int index = 1; index <= 24; ++index) {
+    proto::Region& region = *specification.add_regions();
+    region.set_name(std::to_string(index));
+    region.add_sites(region.name());
+    proto::SiteVersion& version = *versions.add_versions();
+    version.set_site(region.name());
+    version.set_dimension(1024);
+    version.set_row_count(1'000'000 / index);
+  }
+  MemoryJobContext context;
+  ByteLedger ledger(specification, context, get_system_runtime());
+  ledger.set_budget({.total = 1000 * kMegabyte}, versions);
+
+  std::uint64_t total_bytes = 0;
+  for (const proto::Region& region : specification.regions()) total_bytes += ledger.get_site_allowance(region.name());
+  EXPECT_LT(total_bytes, 1000 * kMegabyte);
+  EXPECT_EQ(ledger.get_site_allowance("1"), 100 * kMegabyte);
+}
+
 }  // namespace
 }  // namespace coreset

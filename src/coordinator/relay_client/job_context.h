@@ -10,18 +10,10 @@
 #include <vector>
 
 #include "base/matrix.h"
+#include "job_store/blob_reader.h"
 #include "proto/job.pb.h"
 
 namespace coreset {
-
-// Read access to the named byte strings that the job store holds for one job. Thread-safe.
-class BlobReader {
- public:
-  virtual ~BlobReader() = default;
-
-  // Returns nothing if `key` was never stored. Throws kDataLoss if the blob's checksum does not match.
-  [[nodiscard]] virtual std::optional<std::string> load_blob(const std::string& key) = 0;
-};
 
 // What a running job needs from the coordinator that hosts it. Thread-safe.
 class JobContext : public BlobReader {
@@ -34,6 +26,9 @@ class JobContext : public BlobReader {
   // copying or verifying it. Returns those of `keys` that the job then has. Atomic and durable. Neither job can change
   // the other's blob afterwards. Links nothing unless JobSources::can_reuse_rows.
   virtual std::set<std::string> link_blobs(const std::vector<std::string>& keys) = 0;
+
+  // Throws kResourceExhausted if the job store is known to lack the space for `size_bytes` of further blobs.
+  virtual void check_free_space(std::uint64_t /*size_bytes*/) {}
 
   // Returns the earlier jobs whose coreset rows this one may reuse, in order of preference. No result depends on them.
   [[nodiscard]] virtual std::vector<std::unique_ptr<BlobReader>> open_cached_jobs() { return {}; }

@@ -8,8 +8,8 @@
 #include "base/error.h"
 #include "base/task_context.h"
 #include "coordinator/relay_client/byte_ledger.h"
+#include "coordinator/relay_client/job_dependencies.h"
 #include "coordinator/relay_client/progress_tracker.h"
-#include "coordinator/steps/job_runner.h"
 
 namespace coreset {
 

@@ -43,6 +43,16 @@ double LinkWindow::State::get_pacing_rate() const {
          (get_target_latency_ms() * window_factor.get_value());
 }
 
+bool LinkWindow::State::can_start_range(std::uint64_t rank) const {
+  return open_call_count < kMaxConnectionCount && open_bytes < get_window_bytes() &&
+         (preceding_ranks.empty() || rank <= *preceding_ranks.begin());
+}
+
+void LinkWindow::State::wake_next_task() const {
+  if (!waiting_tasks.empty() && can_start_range(waiting_tasks.begin()->first))
+    waiting_tasks.begin()->second->notify_one();
+}
+
 void LinkWindow::State::record_round_trip(Milliseconds duration) {
   min_round_trip = std::min(min_round_trip.value_or(duration), duration);
 }
@@ -89,28 +99,41 @@ void LinkWindow::record_interruption() {
   for (double& rate : state->link_rates) rate /= 2;
 }
 
+void LinkWindow::run_with_precedence(std::uint64_t rank, const std::function<void()>& body) {
+  const auto position = state_.lock()->preceding_ranks.insert(rank);
+  const boost::scope::scope_exit remove_rank([&] {
+    const auto state = state_.lock();
+    state->preceding_ranks.erase(position);
+    state->wake_next_task();
+  });
+  body();
+}
+
 void LinkWindow::transfer_ranges(std::uint64_t rank, std::size_t max_connection_count, std::vector<ByteRange>& missing,
                                  const std::function<RangeOutcome(ByteRange)>& move_range) {
   bool has_ended = false;  // Guarded by state_, like `missing`.
+  std::condition_variable state_changed;
   const auto move_next_range = [&] {
     auto state = state_.lock();
-    const auto position = state->waiting_ranks.insert(rank);
-    state_changed_.wait(state, [&] {
+    const auto position = state->waiting_tasks.emplace(rank, &state_changed);
+    state_changed.wait(state, [&] {
       return has_ended || missing.empty() ||
-             (rank == *state->waiting_ranks.begin() && state->open_call_count < kMaxConnectionCount &&
-              state->open_bytes < state->get_window_bytes());
+             (rank == state->waiting_tasks.begin()->first && state->can_start_range(rank));
     });
-    state->waiting_ranks.erase(position);
-    if (!state->waiting_ranks.contains(rank)) state_changed_.notify_all();
-    if (has_ended || missing.empty()) return false;
+    state->waiting_tasks.erase(position);
+    if (has_ended || missing.empty()) {
+      state->wake_next_task();
+      return false;
+    }
 
     ByteRange& remainder = missing.back();
     const ByteRange range{remainder.offset, std::min(remainder.size_bytes, state->get_range_bytes())};
     remainder = {range.offset + range.size_bytes, remainder.size_bytes - range.size_bytes};
     if (remainder.size_bytes == 0) missing.pop_back();
-    if (missing.empty()) state_changed_.notify_all();
+    if (missing.empty()) state_changed.notify_all();
     state->open_bytes += range.size_bytes;
     ++state->open_call_count;
+    state->wake_next_task();
     const auto now_ms = static_cast<double>(runtime_.get_monotonic_time().count());
     const double start_ms = state->open_call_count > 1 ? std::max(now_ms, state->next_start_ms) : now_ms;
     state->next_start_ms = start_ms + static_cast<double>(range.size_bytes) / state->get_pacing_rate();
@@ -137,7 +160,8 @@ void LinkWindow::transfer_ranges(std::uint64_t rank, std::size_t max_connection_
         state->window_factor.record_range(outcome.duration, state->link_rates.back(), state->min_round_trip.value(),
                                           state->get_target_latency_ms());
       }
-      state_changed_.notify_all();
+      if (has_ended) state_changed.notify_all();
+      state->wake_next_task();
     });
     if (const Milliseconds delay(static_cast<std::int64_t>(start_ms - now_ms)); delay.count() > 0) {
       runtime_.sleep_for(delay, {});

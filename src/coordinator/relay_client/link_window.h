@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <deque>
 #include <functional>
+#include <map>
 #include <optional>
 #include <set>
 #include <vector>
@@ -49,12 +50,17 @@ class LinkWindow {
   void transfer_ranges(std::uint64_t rank, std::size_t max_connection_count, std::vector<ByteRange>& missing,
                        const std::function<RangeOutcome(ByteRange)>& move_range);
 
+  // Runs `body`, during which no range of a higher rank than `rank` starts.
+  void run_with_precedence(std::uint64_t rank, const std::function<void()>& body);
+
  private:
   struct State {
     [[nodiscard]] double get_target_latency_ms() const;
     [[nodiscard]] std::uint64_t get_window_bytes() const;
     [[nodiscard]] std::uint64_t get_range_bytes() const;
     [[nodiscard]] double get_pacing_rate() const;
+    [[nodiscard]] bool can_start_range(std::uint64_t rank) const;
+    void wake_next_task() const;
     void record_round_trip(Milliseconds duration);
     void record_rate(double bytes_per_ms);
 
@@ -68,14 +74,15 @@ class LinkWindow {
     std::uint64_t delivered_bytes = 0;
     std::uint64_t open_bytes = 0;
     std::size_t open_call_count = 0;
-    std::multiset<std::uint64_t> waiting_ranks;
+    // By rank, each with its transfer's variable. Hundreds may wait, and a range that ends has room for one.
+    std::multimap<std::uint64_t, std::condition_variable*> waiting_tasks;
+    std::multiset<std::uint64_t> preceding_ranks;
     std::optional<Milliseconds> interruption_time;
     bool has_delivered_since_interruption = true;
   };
 
   Runtime& runtime_;
   Guarded<State> state_;
-  std::condition_variable state_changed_;
 };
 
 }  // namespace coreset

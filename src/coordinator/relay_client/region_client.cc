@@ -277,6 +277,7 @@ void RegionClient::prepare_payload(Request& request) {
   call.set_transfer_id(request.payload.id);
   proto::PrepareCall& prepare = *call.mutable_prepare();
   prepare.set_site_wait_ms(static_cast<std::uint32_t>(request.site_wait.count()));
+  prepare.set_site_timeout_seconds(operation_.specification.parameters().site_timeout_seconds());
   if (!request.blocked_status.sites().empty()) {
     const std::vector<proto::SiteHolders> late_holders = operation_.dependencies.find_late_holders(
         {std::from_range, request.blocked_status.sites() | std::views::transform(&proto::BlockingNode::node)});
@@ -327,6 +328,10 @@ void RegionClient::prepare_payload(Request& request) {
   if (reply.has_missing_transfer()) request.upload = {};
   if (reply.blocked_status().sites_size() > 0)
     handle_blocking_sites(request, reply.blocked_status(), exchange.reply_time);
+  if (reply.blocked_status().have_sites_recovered()) {
+    blocked_sites_.record_blocking_sites(request.relay.index, {}, exchange.reply_time);
+    operation_.progress.set_blocking_nodes(region_.name(), request.step, blocked_sites_.list_sites());
+  }
   if (!reply.has_payload()) return;
   if (request.has_reported_blocking_nodes) operation_.progress.set_blocking_nodes(region_.name(), request.step, {});
   if (!request.operation.has_deliver()) {
@@ -380,6 +385,9 @@ std::string RegionClient::call_relay(const std::string& step, proto::RelayReques
     try {
       if (request.payload.relay_index == request.relay.index) {
         download_ranges(request);
+      } else if (priority == CallPriority::kEagerBulk) {
+        // Its one connection would otherwise get a small share of the link.
+        download_window_.run_with_precedence(request.rank, [&] { prepare_payload(request); });
       } else {
         prepare_payload(request);
       }

@@ -7,35 +7,57 @@
 #include <stop_token>
 #include <string>
 
+#include "algorithm/coreset/part_labels.h"
+#include "algorithm/coreset/part_searches.h"
+#include "algorithm/coreset/sample_assembly.h"
 #include "base/guarded.h"
 #include "base/runtime.h"
 #include "coordinator/results/stored_parts.h"
 
 namespace coreset {
 
+template <typename Rows>
 struct DecodedPart {
-  PartRows rows;
+  Rows rows;
   // Of the blob, and of its reused rows.
   proto::Reuse size;
   proto::Reuse reused_size;
 };
 
-// The headers and parts that a running job has decoded, by key. After start_prefetch, it keeps the parts that samples
-// read, up to a fixed size, so that each row is usually decoded once. No result depends on what it holds. Thread-safe.
+// Both throw kDataLoss or kInvalidArgument if the blob with `key` is missing or damaged.
+DecodedPart<PartRows> load_part(BlobReader& blobs, const std::string& key, const PartCodec& codec);
+// Decodes no values. The attributes are in the order of the decoded rows.
+DecodedPart<RowAttributes> load_part_attributes(BlobReader& blobs, const std::string& key, const PartCodec& codec);
+
+// The headers of a running job, and the parts that its samples have read and share, by key. No result depends on what
+// it holds. Thread-safe.
 class DecodedParts {
  public:
   explicit DecodedParts(Runtime& runtime) : runtime_(runtime) {}
   ~DecodedParts() { clear_parts(); }
 
-  // Starts to decode the headers and first parts of `source`, which must outlive the object. May be called once.
+  // Starts to decode the headers of `source`, which must outlive the object, and to decode and search the parts that
+  // a warm start reads. Then decodes and labels those that the challenger reads. May be called once.
   void start_prefetch(const SourceJob& source);
 
   // `header` is the blob with `key`.
   [[nodiscard]] std::shared_ptr<const PartCodec> decode_header(const std::string& key, const std::string& header);
-  // Throws kDataLoss or kInvalidArgument if it lacks the part, and the blob is missing or damaged.
-  [[nodiscard]] std::shared_ptr<const DecodedPart> read_part(BlobReader& blobs, const std::string& key,
-                                                             const PartCodec& codec, const PartRange& range);
-  // Ends the prefetch, frees everything, and keeps no further part. Not thread-safe.
+  // Throws as load_part, unless it has the part.
+  [[nodiscard]] std::shared_ptr<const DecodedPart<CompactPart>> read_part(
+      BlobReader& blobs, const std::string& key, const std::shared_ptr<const PartCodec>& codec);
+  // See PartLabels.
+  [[nodiscard]] Assignment label_sample(std::span<const SampledPart> parts, RowView rows, MatrixView centers) {
+    return labels_.lock()->label_sample(parts, rows, centers);
+  }
+  [[nodiscard]] proto::StoredLabels encode_labels() { return labels_.lock()->encode_labels(); }
+  // See PartSearches.
+  [[nodiscard]] SearchResult search_sample(std::span<const SampledPart> parts, RowView rows,
+                                           Float64MatrixView centers) {
+    return searches_.lock()->search_sample(parts, rows, centers);
+  }
+  // Frees the searches' index.
+  void clear_searches() { *searches_.lock() = {}; }
+  // Ends the prefetch, and frees everything. Not thread-safe.
   void clear_parts();
 
  private:
@@ -45,14 +67,15 @@ class DecodedParts {
 
   struct State {
     std::map<std::string, Slot<PartCodec>> codecs;
-    std::map<std::string, Slot<DecodedPart>> parts;
-    std::ptrdiff_t free_bytes = 0;
+    std::map<std::string, Slot<DecodedPart<CompactPart>>> parts;
   };
 
-  void prefetch_parts(BlobReader& blobs);
+  void prefetch_parts(const SourceJob& source);
 
   Runtime& runtime_;
   Guarded<State> state_;
+  Guarded<PartLabels> labels_;
+  Guarded<PartSearches> searches_;
   std::stop_source stop_source_;
   std::shared_future<void> prefetch_task_;
 };

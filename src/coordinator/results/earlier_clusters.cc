@@ -1,9 +1,11 @@
 #include "coordinator/results/earlier_clusters.h"
 
-#include "base/bytes.h"
+#include <ranges>
+
 #include "base/message.h"
-#include "coordinator/results/stored_calibration.h"
+#include "coordinator/results/stored_centers.h"
 #include "coordinator/results/stored_parts.h"
+#include "kernels/nearest/center_index.h"
 
 namespace coreset {
 
@@ -11,29 +13,33 @@ EarlierClusters::EarlierClusters(const SourceJob* source) {
   if (source == nullptr) return;
   try {
     stored_ = parse_message<proto::StoredCoreset>(load_required_blob(source->coreset_blobs, kResultKey));
-    const std::string checksums = load_required_blob(source->coreset_blobs, kPartitionKey);
-    center_checksums_ = ByteReader(checksums, "center checksums").read_vector<std::uint64_t>(stored_.scales_size());
+    centers_ = std::make_shared<Float64Matrix>(decode_stored_centers(
+        parse_message<proto::StoredCenters>(load_required_blob(source->coreset_blobs, kPartitionKey)),
+        stored_.dimension()));
   } catch (const Error& error) {
     if (error.get_code() != ErrorCode::kDataLoss) throw;
+    stored_.Clear();
     return;
   }
+  check_stored_fields(stored_.regions_size() == stored_.header_keys_size(), "header_keys and regions");
   for (const proto::CalibratedPart& part : stored_.parts()) {
     check_stored_fields(std::cmp_less(part.region_index(), stored_.regions_size()), "parts and regions");
     parts_.emplace(part.key(), &part);
   }
 }
 
-std::vector<std::uint32_t> EarlierClusters::list_clusters(const std::string& key,
-                                                          std::span<const std::uint32_t> anchors,
-                                                          std::size_t anchor_count) const {
-  std::vector<std::uint32_t> predictions(anchors.size(), kNoCenter);
+const proto::CalibratedPart* EarlierClusters::find_part(const std::string& key) const {
   const auto part = parts_.find(key);
-  if (part == parts_.end() || anchors.empty()) return predictions;
-  const std::vector<std::uint32_t> anchor_clusters =
-      decompress_sequence(stored_.regions(static_cast<int>(part->second->region_index())).anchor_clusters(),
-                          anchor_count, center_checksums_.size());
-  for (std::size_t row = 0; row < anchors.size(); ++row) predictions[row] = anchor_clusters[anchors[row]];
-  return decode_clusters(*part->second, std::move(predictions), center_checksums_.size());
+  return part == parts_.end() ? nullptr : part->second;
+}
+
+std::vector<std::uint32_t> EarlierClusters::list_anchor_clusters(const std::string& key,
+                                                                 std::size_t anchor_count) const {
+  for (const auto [header_key, region] : std::views::zip(stored_.header_keys(), stored_.regions())) {
+    if (header_key == key)
+      return decompress_sequence(region.anchor_clusters(), anchor_count, centers_->get_row_count());
+  }
+  return std::vector(anchor_count, kNoCenter);
 }
 
 }  // namespace coreset

@@ -2,8 +2,9 @@
 
 #include <cstdint>
 #include <map>
-#include <span>
+#include <memory>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "coordinator/relay_client/job_context.h"
@@ -11,8 +12,9 @@
 
 namespace coreset {
 
-// The blob with the 64-bit checksum of each center to whose cluster a stored coreset is calibrated.
-inline constexpr const char* kPartitionKey = "partition";
+// The proto::StoredCenters to whose clusters a stored coreset's rows are assigned, and their proto::StoredMoments.
+inline constexpr const char* kPartitionKey = "partition_centers";
+inline constexpr const char* kMomentsKey = "moments";
 
 // The clusters to which an earlier job assigned the rows of its parts. Thread-safe.
 class EarlierClusters {
@@ -21,15 +23,19 @@ class EarlierClusters {
   explicit EarlierClusters(const SourceJob* source);
   EarlierClusters(const EarlierClusters&) = delete;
 
-  [[nodiscard]] std::span<const std::uint64_t> get_center_checksums() const { return center_checksums_; }
-  // `anchors` are the labels of the sorted rows of the part with `key`. Returns kNoCenter for each if it is unknown.
-  [[nodiscard]] std::vector<std::uint32_t> list_clusters(const std::string& key, std::span<const std::uint32_t> anchors,
-                                                         std::size_t anchor_count) const;
+  [[nodiscard]] const proto::StoredCoreset& get_coreset() const { return stored_; }
+  // Null if it knows no part.
+  [[nodiscard]] const std::shared_ptr<const Float64Matrix>& get_centers() const { return centers_; }
+  // Null if it is unknown.
+  [[nodiscard]] const proto::CalibratedPart* find_part(const std::string& key) const;
+
+  // Returns the cluster of each anchor in the header with `key`, or kNoCenter for each if it is unknown.
+  [[nodiscard]] std::vector<std::uint32_t> list_anchor_clusters(const std::string& key, std::size_t anchor_count) const;
 
  private:
-  std::vector<std::uint64_t> center_checksums_;
   proto::StoredCoreset stored_;
-  std::map<std::string, const proto::CalibratedPart*> parts_;
+  std::shared_ptr<const Float64Matrix> centers_;
+  std::map<std::string_view, const proto::CalibratedPart*> parts_;
 };
 
 }  // namespace coreset

@@ -64,8 +64,10 @@ void encode_clusters(std::span<const std::uint32_t> clusters, std::span<const st
   part.set_clusters(compress_sequence(exceptions));
 }
 
-std::vector<std::uint32_t> decode_clusters(const proto::CalibratedPart& part, std::vector<std::uint32_t> predictions,
-                                           std::size_t cluster_count) {
+std::vector<std::uint32_t> decode_clusters(const proto::CalibratedPart& part, std::span<const std::uint32_t> anchors,
+                                           std::span<const std::uint32_t> anchor_clusters, std::size_t cluster_count) {
+  std::vector<std::uint32_t> predictions(anchors.size());
+  std::ranges::transform(anchors, predictions.begin(), [&](std::uint32_t anchor) { return anchor_clusters[anchor]; });
   const std::vector<std::uint32_t> flags = decompress_sequence(part.cluster_flags(), predictions.size(), 2);
   const std::vector<std::uint32_t> exceptions =
       decompress_sequence(part.clusters(), std::ranges::count(flags, 1), cluster_count);

@@ -18,7 +18,8 @@ Calibration decode_calibration(const proto::StoredCoreset& stored);
 // `predictions` has the cluster of each row's anchor.
 void encode_clusters(std::span<const std::uint32_t> clusters, std::span<const std::uint32_t> predictions,
                      proto::CalibratedPart& part);
-std::vector<std::uint32_t> decode_clusters(const proto::CalibratedPart& part, std::vector<std::uint32_t> predictions,
-                                           std::size_t cluster_count);
+// `anchors` has each row's anchor, and `anchor_clusters` each anchor's cluster.
+std::vector<std::uint32_t> decode_clusters(const proto::CalibratedPart& part, std::span<const std::uint32_t> anchors,
+                                           std::span<const std::uint32_t> anchor_clusters, std::size_t cluster_count);
 
 }  // namespace coreset

@@ -7,7 +7,7 @@
 #include "base/matrix_operations.h"
 #include "base/message.h"
 #include "coordinator/results/stored_parts.h"
-#include "coordinator/results/version1_reader.h"
+#include "migration/version1/version1_reader.h"
 
 namespace coreset {
 namespace {
@@ -19,8 +19,7 @@ constexpr std::uint32_t kCentersFormatVersion = 4;
 
 }  // namespace
 
-void store_centers(JobContext& context, Float64MatrixView centers, proto::JobResult& result,
-                   std::map<std::string, std::string_view> other_blobs) {
+proto::StoredCenters encode_stored_centers(Float64MatrixView centers) {
   proto::StoredCenters stored;
   stored.set_format_version(kCentersFormatVersion);
   stored.set_is_float32(is_float32(centers));
@@ -29,6 +28,12 @@ void store_centers(JobContext& context, Float64MatrixView centers, proto::JobRes
   } else {
     stored.set_centers(view_bytes(centers.get_values()));
   }
+  return stored;
+}
+
+void store_centers(JobContext& context, Float64MatrixView centers, proto::JobResult& result,
+                   std::map<std::string, std::string_view> other_blobs) {
+  const proto::StoredCenters stored = encode_stored_centers(centers);
   const std::string serialized = stored.SerializeAsString();
   other_blobs[kCentersKey] = serialized;
   context.store_blobs(other_blobs);
@@ -42,13 +47,17 @@ Float64Matrix load_centers(BlobReader& blobs, const proto::JobResult& result) {
   if (!std::ranges::contains(result.blob_keys(), kCentersKey))
     return convert_matrix<double>(
         decode_version1_centers(parse_message<proto::StoredResult>(load_required_blob(blobs, kResultKey))).get_view());
-  const auto stored = parse_message<proto::StoredCenters>(load_required_blob(blobs, kCentersKey));
+  return decode_stored_centers(parse_message<proto::StoredCenters>(load_required_blob(blobs, kCentersKey)),
+                               result.dimension());
+}
+
+Float64Matrix decode_stored_centers(const proto::StoredCenters& stored, std::size_t dimension) {
   const bool is_float64 = stored.format_version() > kFloat32FormatVersion && !stored.is_float32();
   check_argument(stored.format_version() >= kFloat32FormatVersion && stored.format_version() <= kCentersFormatVersion,
                  "cannot read the stored centers: format_version={}, expected 1 to {}; upgrade this program",
                  stored.format_version(), kCentersFormatVersion);
-  check_stored_fields(result.dimension() > 0, "dimensions");
-  return parse_as_float64(stored.centers(), is_float64, result.dimension(), "stored centers");
+  check_stored_fields(dimension > 0, "dimensions");
+  return parse_as_float64(stored.centers(), is_float64, dimension, "stored centers");
 }
 
 }  // namespace coreset

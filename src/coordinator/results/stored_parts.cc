@@ -34,20 +34,16 @@ std::string RegionKeys::get_part_key(std::size_t slice, std::size_t part_index) 
                      part_index);
 }
 
-void check_stored_fields(bool do_agree, std::string_view fields) {
-  if (!do_agree) throw Error(ErrorCode::kDataLoss, "cannot read the stored result: it has inconsistent {}", fields);
-}
-
-std::string load_required_blob(BlobReader& blobs, const std::string& key) {
-  std::optional<std::string> blob = blobs.load_blob(key);
-  if (!blob) throw Error(ErrorCode::kDataLoss, "the job store lacks blob key={}", key);
-  return std::move(*blob);
+std::unique_ptr<const PartCodec> make_codec(proto::RegionHeader header) {
+  auto codec = std::make_unique<PartCodec>(std::move(header));
+  codec->release_encoded_anchors();
+  return codec;
 }
 
 std::unique_ptr<const PartCodec> load_codec(BlobReader& blobs, const std::string& key, std::size_t dimension) {
   auto header = parse_message<proto::RegionHeader>(load_required_blob(blobs, key));
   check_stored_fields(header.dimension() == dimension, "dimensions");
-  return std::make_unique<PartCodec>(std::move(header));
+  return make_codec(std::move(header));
 }
 
 std::optional<proto::RegionHeader> load_plan_header(const SourceJob& source, const std::string& region) {

@@ -15,6 +15,10 @@ namespace coreset {
 
 // The blob that describes a done job's coreset: a proto::StoredCoreset, or in version 1 a proto::StoredResult.
 inline constexpr const char* kResultKey = "result";
+// A proto::ChallengerBaseline, if the job has one.
+inline constexpr const char* kBaselineKey = "baseline";
+// A proto::StoredLabels for that baseline's centers, if the job has one.
+inline constexpr const char* kBaselineLabelsKey = "baseline-labels";
 inline constexpr std::uint32_t kResultFormatVersion = 4;
 // A job selects a larger coreset if the estimated error of the previous one exceeds ε.
 inline constexpr int kMaxAttemptCount = 3;
@@ -41,11 +45,10 @@ class RegionKeys {
   std::optional<int> version1_attempt_;
 };
 
-// Throws kDataLoss, naming `fields`, unless `do_agree`. A checksum does not show that a blob was written correctly.
-void check_stored_fields(bool do_agree, std::string_view fields);
+// Returns a codec that holds the anchors only once.
+std::unique_ptr<const PartCodec> make_codec(proto::RegionHeader header);
 
-// These throw kDataLoss if `key` is missing.
-std::string load_required_blob(BlobReader& blobs, const std::string& key);
+// Throws kDataLoss if `key` is missing.
 std::unique_ptr<const PartCodec> load_codec(BlobReader& blobs, const std::string& key, std::size_t dimension);
 
 // Returns the header of the last coreset of `source` in `region`, or nothing if it is missing or damaged, or has no

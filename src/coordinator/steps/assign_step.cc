@@ -3,7 +3,7 @@
 #include <numeric>
 
 #include "algorithm/analytics/label_summary.h"
-#include "algorithm/plan/scan_budget.h"
+#include "algorithm/budget/scan_budget.h"
 #include "base/bytes.h"
 #include "base/matrix_operations.h"
 #include "base/message.h"

@@ -1,187 +1,137 @@
 #include "coordinator/steps/calibrate_step.h"
 
-#include <algorithm>
-#include <cmath>
-#include <numeric>
-#include <ranges>
+#include <spdlog/spdlog.h>
 
-#include "algorithm/coreset/row_relabeling.h"
-#include "base/hash.h"
-#include "base/parallel.h"
+#include <algorithm>
+#include <utility>
+
+#include "algorithm/clusters/cluster_moments.h"
+#include "algorithm/coreset/inherited_moments.h"
+#include "base/matrix_operations.h"
 #include "base/task_context.h"
-#include "coordinator/results/earlier_clusters.h"
-#include "coordinator/results/stored_calibration.h"
 
 namespace coreset {
 namespace {
 
-// A search is fastest with many rows per center. The concurrent batches fill the threads between each one's phases.
-constexpr double kBatchValueCount = 8 << 20;
-constexpr std::size_t kConcurrentBatchCount = 4;
-// The parts that start below this fraction estimate the rounding cost. Each range has about a million values or more.
-constexpr double kRoundingFraction = 0.125;
-
-struct PartBatch {
-  std::span<const PartLocation> parts;
-  std::vector<proto::CalibratedPart*> descriptions;
-};
-
-// Assigns the rows of parts to their nearest centers. Thread-safe.
-class PartLabeler {
- public:
-  PartLabeler(Runtime& runtime, const CoresetTransfer& transfer, const SourceJob* plan_source,
-              Float64MatrixView centers)
-      : runtime_(runtime),
-        transfer_(transfer),
-        centers_(centers),
-        earlier_(plan_source),
-        relabeler_(centers, earlier_.get_center_checksums()) {
-    const DeliveredError error = transfer.get_delivered_error();
-    expected_scale_ = error.noise_cost > 0 ? std::sqrt(error.anchor_cost / (error.anchor_cost + error.noise_cost)) : 1;
-    for (std::size_t region = 0; region < transfer.get_request().regions.size(); ++region)
-      anchor_clusters_.push_back(relabeler_.get_index().find_nearest(transfer.get_codec(region).get_anchors()).labels);
-  }
-
-  [[nodiscard]] const std::vector<std::uint64_t>& get_center_checksums() const { return relabeler_.get_checksums(); }
-
-  void describe_regions(proto::StoredCoreset& stored) const {
-    const std::vector<double>& factors = transfer_.get_request().stratum_factors;
-    stored.mutable_stratum_factors()->Assign(factors.begin(), factors.end());
-    for (std::size_t region = 0; region < anchor_clusters_.size(); ++region) {
-      stored.add_header_keys(transfer_.get_keys(region).get_header_key());
-      proto::CalibratedRegion& description = *stored.add_regions();
-      *description.mutable_anchor_weights() = transfer_.get_weights(region).get_anchor_weights();
-      description.set_anchor_clusters(compress_sequence(anchor_clusters_[region]));
-    }
-  }
-
-  // Sets the batch's descriptions, and reuses the memory of `labeled`.
-  void label_batch(const PartBatch& batch, LabeledRows& labeled) const {
-    std::vector<std::shared_ptr<const PartRows>> parts(batch.parts.size());
-    run_concurrently(runtime_, parts.size(), get_thread_count() / 2 + 1,
-                     [&](std::size_t index) { parts[index] = transfer_.read_part(batch.parts[index]); });
-    std::vector<double>& weights = labeled.rows.weights;
-    weights.clear();
-    std::vector<std::size_t> first_rows;
-    std::vector<std::uint32_t> hints;
-    std::vector<const PartCodec*> codecs;
-    for (const auto [location, part] : std::views::zip(batch.parts, parts)) {
-      first_rows.push_back(hints.size());
-      codecs.push_back(&transfer_.get_codec(location.region));
-      weights.append_range(
-          transfer_.get_weights(location.region).rescale_weights(part->attributes, location.range.is_priority));
-      for (const std::uint32_t anchor : part->attributes.labels)
-        hints.push_back(anchor_clusters_[location.region][anchor]);
-      describe_part(location, *part, *batch.descriptions[codecs.size() - 1]);
-    }
-    labeled.rows.points.resize_rows(0);
-    labeled.rows.points.resize_rows(weights.size());
-    const auto get_points = [&](std::size_t index) {
-      return labeled.rows.points.get_mutable_view().slice_rows(first_rows[index], parts[index]->hashes.size());
-    };
-    std::vector<std::uint32_t> earlier_labels(weights.size());
-    run_parallel(parts.size(), [&](std::size_t index) {
-      codecs[index]->dequantize_rows(parts[index]->rows, get_points(index));
-      std::ranges::copy(earlier_.list_clusters(batch.descriptions[index]->key(), parts[index]->attributes.labels,
-                                               codecs[index]->get_anchors().row_count),
-                        earlier_labels.data() + first_rows[index]);
-    });
-    labeled.assignment = relabeler_.label_rows(labeled.rows.points, earlier_labels, hints);
-
-    // Calibration scales each row around its cluster, from which a light row's anchor can be far away.
-    std::vector<double> rounding_costs(weights.size());
-    run_parallel(parts.size(), [&](std::size_t index) {
-      const MutableMatrixView points = get_points(index);
-      const auto labels =
-          std::span<const std::uint32_t>(labeled.assignment.labels).subspan(first_rows[index], points.row_count);
-      encode_clusters(labels, std::span(hints).subspan(first_rows[index], points.row_count),
-                      *batch.descriptions[index]);
-      const PartRange& range = batch.parts[index].range;
-      if (!range.is_priority && range.first_fraction >= kRoundingFraction) return;
-      const double fraction = range.is_priority ? 1 : std::max(range.end_fraction, kRoundingFraction);
-      codecs[index]->dequantize_rows(parts[index]->rows, points, [&](std::size_t row, std::span<double> values) {
-        rounding_costs[first_rows[index] + row] =
-            compute_rounding_cost(values, centers_.get_row(labels[row]), expected_scale_) / fraction;
-      });
-    });
-    labeled.rounding_cost = std::inner_product(weights.begin(), weights.end(), rounding_costs.begin(), 0.0);
-  }
-
- private:
-  void describe_part(const PartLocation& location, const PartRows& part, proto::CalibratedPart& stored) const {
-    stored.set_region_index(location.region);
-    stored.set_key(transfer_.get_keys(location.region).get_part_key(location.slice, location.part_index));
-    stored.set_part_index(location.part_index);
-    stored.set_age(location.age);
-    stored.mutable_attributes()->set_row_count(part.hashes.size());
-    stored.set_digest(part.compute_digest());
-  }
-
-  Runtime& runtime_;
-  const CoresetTransfer& transfer_;
-  Float64MatrixView centers_;
-  EarlierClusters earlier_;
-  RowRelabeler relabeler_;
-  double expected_scale_ = 1;
-  std::vector<Buffer<std::uint32_t>> anchor_clusters_;  // Per region.
-};
-
-LabeledCoreset label_coreset(Runtime& runtime, const CoresetTransfer& transfer, const SourceJob* plan_source,
-                             Float64MatrixView partition_centers) {
-  const PartLabeler labeler(runtime, transfer, plan_source, partition_centers);
-  LabeledCoreset coreset{SampleMoments(partition_centers), labeler.get_center_checksums()};
-  labeler.describe_regions(coreset.stored);
-  std::vector<PartBatch> batches;
-  for (std::span<const PartLocation> parts = transfer.list_parts(); !parts.empty();) {
-    PartBatch& batch = batches.emplace_back();
-    for (double value_count = 0; batch.descriptions.size() < parts.size() && value_count < kBatchValueCount;) {
-      value_count +=
-          parts[batch.descriptions.size()].expected_row_count * static_cast<double>(partition_centers.dimension);
-      batch.descriptions.push_back(coreset.stored.add_parts());
-    }
-    batch.parts = parts.first(batch.descriptions.size());
-    parts = parts.subspan(batch.parts.size());
-  }
-  std::vector<LabeledRows> rows(kConcurrentBatchCount, {{Matrix(0, partition_centers.dimension)}});
-  for (std::size_t first = 0; first < batches.size(); first += rows.size()) {
-    rows.resize(std::min(rows.size(), batches.size() - first));
-    run_concurrently(runtime, rows.size(), rows.size(),
-                     [&](std::size_t index) { labeler.label_batch(batches[first + index], rows[index]); });
-    coreset.moments.add_rows(rows);
-    for (const LabeledRows& batch : rows)
-      coreset.weight_checksum = compute_checksum(batch.rows.weights, coreset.weight_checksum);
-  }
-  return coreset;
-}
+// The cost that stale clusters may misplace, over epsilon times the total.
+constexpr double kMaxDriftShare = 1.0 / 8;
+// The excess shift, over the square of epsilon. It allows a cost error of about half of epsilon.
+constexpr double kMaxExcessShift = 1.0 / 4;
+// From this many centers on, a search takes several times as long as decoding a row.
+constexpr std::size_t kMinSearchCenterCount = 8192;
 
 }  // namespace
 
-CalibrateStep::~CalibrateStep() {
-  for (Labeling& labeling : labelings_) labeling.stop_source.request_stop();
-  for (const Labeling& labeling : labelings_) labeling.task.wait();
-}
-
-void CalibrateStep::start_labeling(Float64MatrixView partition_centers) {
-  Float64Matrix centers(partition_centers);
-  if (!labelings_.empty()) {
-    if (labelings_.back().partition_centers == centers) return;
-    labelings_.back().stop_source.request_stop();
-  }
-  operation_.progress.start_step("calibrate");
-  Labeling& labeling = labelings_.emplace_back(std::move(centers));
-  Runtime& runtime = operation_.dependencies.runtime;
-  labeling.task = runtime.start_task([this, &labeling, &runtime] {
-    const std::stop_callback callback(operation_.get_stop_token(), [&] { labeling.stop_source.request_stop(); });
-    const TaskScope scope({.stop_token = labeling.stop_source.get_token()});
-    labeling.coreset = label_coreset(runtime, transfer_, plan_source_, labeling.partition_centers);
+CalibrateStep::CalibrateStep(JobOperation& operation, const CoresetTransfer& transfer, const SourceJob* plan_source)
+    : operation_(operation), transfer_(transfer) {
+  start_task(update_, [this, plan_source] -> std::optional<LabeledCoreset> {
+    if (!earlier_.emplace(plan_source).get_centers()) return std::nullopt;
+    return update_earlier_coreset(operation_.dependencies.runtime, transfer_, *earlier_, plan_source->coreset_blobs);
   });
 }
 
-LabeledCoreset CalibrateStep::finish_labeling(Float64MatrixView partition_centers) {
-  start_labeling(partition_centers);
-  operation_.run_task([&] { labelings_.back().task.get(); });
+CalibrateStep::~CalibrateStep() {
+  update_.stop_source.request_stop();
+  if (search_) search_->stop_source.request_stop();
+  for (Task& labeling : labelings_) labeling.stop_source.request_stop();
+  for (const Task& labeling : labelings_) labeling.future.wait();
+  if (search_) search_->future.wait();
+  update_.future.wait();
+}
+
+void CalibrateStep::start_task(Task& task, std::function<std::optional<LabeledCoreset>()> body) {
+  task.future = operation_.dependencies.runtime.start_task([this, &task, body = std::move(body)] mutable {
+    const std::stop_callback callback(operation_.get_stop_token(), [&] { task.stop_source.request_stop(); });
+    const TaskScope scope({.stop_token = task.stop_source.get_token()});
+    task.coreset = std::exchange(body, nullptr)();
+  });
+}
+
+bool CalibrateStep::can_keep_clusters(const SampleMoments& moments, Float64MatrixView centers,
+                                      std::span<const double> weights, std::span<const double> costs) const {
+  const double drift = measure_partition_drift(moments, centers, weights, costs);
+  const double cost = sum_values(moments.get_costs());
+  const double max_share = kMaxDriftShare * transfer_.get_request().plan.epsilon;
+  if (!weights.empty() || !(drift <= max_share * cost)) {
+    spdlog::info("job_id={} has moved its centers from the calibration's by cost_share={:.5f}, of at most {:.5f}",
+                 operation_.specification.job_id(), drift / cost, max_share);
+  }
+  return drift <= max_share * cost;
+}
+
+LabeledCoreset CalibrateStep::label_all_rows(std::shared_ptr<const Float64Matrix> centers) const {
+  if (search_) search_->future.get();
+  if (update_.coreset) {
+    const double max_share = kMaxDriftShare * transfer_.get_request().plan.epsilon / 2;
+    centers = std::make_shared<Float64Matrix>(keep_near_centers(update_.coreset->moments, *centers, max_share));
+  }
+  const bool has_candidates = candidates_ && candidates_->centers.get_row_count() == centers->get_row_count();
+  return label_coreset(operation_.dependencies.runtime, transfer_, earlier_.value(), std::move(centers),
+                       has_candidates ? &*candidates_ : nullptr);
+}
+
+void CalibrateStep::start_search(Float64MatrixView centers) {
+  if (centers.row_count < kMinSearchCenterCount) return;
+  operation_.progress.start_step("calibrate");
+  start_task(search_.emplace(),
+             [this, rounded = convert_matrix<float>(centers)] mutable -> std::optional<LabeledCoreset> {
+               candidates_ = find_candidates(operation_.dependencies.runtime, transfer_, std::move(rounded));
+               return std::nullopt;
+             });
+}
+
+void CalibrateStep::start_labeling(Float64MatrixView partition_centers) {
+  if (centers_) {
+    if (std::ranges::equal(centers_->get_view().get_values(), partition_centers.get_values())) return;
+    labelings_.back().stop_source.request_stop();
+  }
+  operation_.progress.start_step("calibrate");
+  centers_ = std::make_shared<Float64Matrix>(partition_centers);
+  start_task(labelings_.emplace_back(), [this, centers = centers_] -> std::optional<LabeledCoreset> {
+    update_.future.get();
+    if (update_.coreset) {
+      LabeledCoreset coreset =
+          add_priority_parts(operation_.dependencies.runtime, transfer_, earlier_.value(), *update_.coreset, *centers);
+      if (can_keep_clusters(coreset.moments, *centers, {}, {})) return coreset;
+    }
+    return label_all_rows(centers);
+  });
+}
+
+LabeledCoreset CalibrateStep::finish_labeling(const RefinedCenters& target) {
+  start_labeling(target.partition_centers);
+  std::optional<LabeledCoreset> coreset;
+  operation_.run_task([&] {
+    labelings_.back().future.get();
+    coreset = std::exchange(labelings_.back().coreset, std::nullopt);
+    if (!coreset.value().has_earlier_centers ||
+        can_keep_clusters(coreset->moments, *centers_, target.weights, target.costs))
+      return;
+    coreset.reset();
+    coreset = label_all_rows(centers_);
+  });
   operation_.progress.finish_step("calibrate");
-  return std::move(labelings_.back().coreset).value();
+  return std::move(coreset).value();
+}
+
+bool CalibrateStep::are_shifts_small(const LabeledCoreset& coreset, const RefinedCenters& target) const {
+  const double shift = measure_excess_shift(coreset.moments, target, transfer_.get_row_count());
+  const double epsilon = transfer_.get_request().plan.epsilon;
+  const double max_shift = kMaxExcessShift * epsilon * epsilon;
+  spdlog::info("job_id={} shifts its clusters beyond sampling errors by cost_share={:.5f}, of at most {:.5f}",
+               operation_.specification.job_id(), shift, max_shift);
+  return shift <= max_shift;
+}
+
+LabeledCoreset CalibrateStep::repeat_labeling(Float64MatrixView partition_centers) {
+  operation_.progress.start_step("calibrate");
+  std::optional<LabeledCoreset> coreset;
+  operation_.run_task([&] {
+    coreset = label_coreset(operation_.dependencies.runtime, transfer_, earlier_.value(),
+                            std::make_shared<Float64Matrix>(partition_centers), /*candidates=*/nullptr);
+  });
+  operation_.progress.finish_step("calibrate");
+  return std::move(coreset).value();
 }
 
 }  // namespace coreset

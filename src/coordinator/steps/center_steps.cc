@@ -8,16 +8,17 @@
 #include <utility>
 
 #include "algorithm/clusters/center_arithmetic.h"
+#include "algorithm/refinement/recluster.h"
 #include "algorithm/sampling/rounding_check.h"
 #include "algorithm/segments/constant_columns.h"
+#include "algorithm/segments/nested_segments.h"
 #include "algorithm/segments/segment_matching.h"
 #include "algorithm/solver/coreset_solver.h"
-#include "algorithm/solver/recluster.h"
 #include "algorithm/solver/row_solver.h"
 #include "base/matrix_operations.h"
 #include "base/value_scale.h"
-#include "coordinator/results/result_reader.h"
 #include "coordinator/results/stored_centers.h"
+#include "coordinator/results/stored_coreset.h"
 #include "features/column_transform.h"
 #include "features/original_units.h"
 #include "features/rounding_error.h"
@@ -42,7 +43,7 @@ class ScaledCoreset final : public CoresetSampler {
 
   [[nodiscard]] CoresetSample read_rows(SampleRange range) override {
     CoresetSample sample = reader_->read_rows(range);
-    scale_values(sample.rows.points.get_mutable_view(), value_scale_);
+    sample.rows.points = sample.rows.points.scale_rows(value_scale_);
     return sample;
   }
 
@@ -96,7 +97,7 @@ Float64Matrix align_constant_columns(Float64MatrixView centers, const proto::Row
   return scaled;
 }
 
-WeightedPoints read_drift_sample(CoresetSampler& coreset, std::size_t k) {
+WeightedRows read_drift_sample(CoresetSampler& coreset, std::size_t k) {
   const std::size_t row_count = std::max(kDriftRowCount, kDriftRowsPerCenter * k);
   return coreset.read_sample(0, choose_sample_fraction(coreset.get_row_count(), row_count));
 }
@@ -194,18 +195,17 @@ InitialCenters prepare_initial_centers(const SourceJob* warm_start, const proto:
                                             compute_value_scale(job.max_magnitude()))};
 }
 
-Float64Matrix finish_centers(JobOperation& operation, const proto::JobSetup& job, const proto::RowTransform& transform,
-                             const SourceJob* warm_start, const RefinedCenters& clusters, CoresetSampler& coreset,
-                             double noise_cost, proto::JobResult& result) {
+FinishedCenters finish_centers(const proto::JobSetup& job, const proto::RowTransform& transform,
+                               const SourceJob* warm_start, const RefinedCenters& clusters, CoresetSampler& coreset,
+                               double noise_cost) {
   const double value_scale = compute_value_scale(job.max_magnitude());
+  proto::JobResult result;
   Float64Matrix centers = clusters.centers;
   scale_values(centers.get_mutable_view(), 1 / value_scale);
   result.mutable_cluster_sizes()->Assign(clusters.weights.begin(), clusters.weights.end());
-  if (warm_start == nullptr) return centers;
-  operation.progress.start_step("finish");
-  centers = keep_segment_ids(centers, *warm_start, transform, coreset, value_scale, noise_cost, result);
-  operation.progress.finish_step("finish");
-  return centers;
+  if (warm_start != nullptr)
+    centers = keep_segment_ids(centers, *warm_start, transform, coreset, value_scale, noise_cost, result);
+  return {std::move(centers), std::move(result)};
 }
 
 proto::JobResult recluster_coreset(JobOperation& operation, const proto::JobSetup& job, const SourceJob& source,
@@ -242,6 +242,22 @@ proto::JobResult recluster_coreset(JobOperation& operation, const proto::JobSetu
         keep_segment_ids(refined.centers, *warm_start, result.transform(), coreset, value_scale, noise_cost, result);
   }
   store_centers(operation.dependencies.context, refined.centers, result);
+  operation.progress.finish_step("solve");
+  return result;
+}
+
+proto::JobResult nest_segments(JobOperation& operation, const proto::JobSetup& job, const SourceJob& source) {
+  operation.progress.start_step("solve");
+  proto::JobResult result = inherit_result(source);
+  const SolverOptions options = make_solver_options(job);
+  const NestedSegments nested = merge_segments(source.centers, source.result.cluster_sizes(),
+                                               {.k = options.k, .seed = options.seed, .is_cosine = options.is_cosine});
+  result.mutable_parent_ids()->Assign(nested.parent_ids.begin(), nested.parent_ids.end());
+  result.mutable_cluster_sizes()->Assign(nested.sizes.begin(), nested.sizes.end());
+  // The mean of unit rows is shorter than their center, by their mean cosine distance from it.
+  const double cost_factor = result.transform().should_normalize() ? (1 - compute_mean_cost(result) / 2) / 2 : 1;
+  result.set_estimated_cost(result.estimated_cost() + cost_factor * nested.cost);
+  store_centers(operation.dependencies.context, nested.centers, result);
   operation.progress.finish_step("solve");
   return result;
 }

@@ -15,16 +15,25 @@ namespace coreset {
 [[nodiscard]] InitialCenters prepare_initial_centers(const SourceJob* warm_start, const proto::JobSetup& job,
                                                      const proto::RowTransform& transform, ColumnMoments moments);
 
-// Returns the centers of `clusters` without the value scale, in the order of the IDs of `warm_start`. Sets the cluster
-// sizes and the drift of `result`. `noise_cost` is the mean squared quantization error of the scaled rows of `coreset`.
-[[nodiscard]] Float64Matrix finish_centers(JobOperation& operation, const proto::JobSetup& job,
-                                           const proto::RowTransform& transform, const SourceJob* warm_start,
-                                           const RefinedCenters& clusters, CoresetSampler& coreset, double noise_cost,
-                                           proto::JobResult& result);
+struct FinishedCenters {
+  // Without the value scale, in the order of the IDs of `warm_start`.
+  Float64Matrix centers;
+  // Has only the cluster sizes and the drift.
+  proto::JobResult result;
+};
+
+// `noise_cost` is the mean squared quantization error of the scaled rows of `coreset`.
+[[nodiscard]] FinishedCenters finish_centers(const proto::JobSetup& job, const proto::RowTransform& transform,
+                                             const SourceJob* warm_start, const RefinedCenters& clusters,
+                                             CoresetSampler& coreset, double noise_cost);
 
 // Solves for job.k() centers on the coreset of `source`.
 [[nodiscard]] proto::JobResult recluster_coreset(JobOperation& operation, const proto::JobSetup& job,
                                                  const SourceJob& source, const SourceJob* warm_start);
+
+// Merges the segments of `source` into at most job.k() unions.
+[[nodiscard]] proto::JobResult nest_segments(JobOperation& operation, const proto::JobSetup& job,
+                                             const SourceJob& source);
 
 // Returns the result of labeling the rows with the centers of `source`.
 [[nodiscard]] proto::JobResult store_assignment(JobOperation& operation, const SourceJob& source,

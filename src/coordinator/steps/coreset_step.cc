@@ -7,7 +7,10 @@
 #include <boost/scope/scope_exit.hpp>
 #include <ranges>
 
+#include "algorithm/budget/coordinator_resources.h"
+#include "algorithm/coreset/anchor_weights.h"
 #include "algorithm/coreset/part_batches.h"
+#include "algorithm/solver/coreset_solver.h"
 #include "base/hash.h"
 #include "base/message.h"
 #include "base/parallel.h"
@@ -17,7 +20,8 @@ namespace {
 
 // Per region. A reply of cached rows is small, so this many are needed to hide the round trips.
 constexpr std::size_t kStreamCount = 8;
-// The solver waits for the first batches, so they share the relay and the link with no others.
+// The solver waits for the header and the first batches, so they share the relay with no others. The others do not
+// wait for those batches' ranges: one stalled connection would leave the link idle.
 constexpr std::size_t kFirstStreamCount = 2;
 // Of the expected row count. The hashes of a much larger coreset would take more bytes than its rows save.
 constexpr double kMaxCachedRowRatio = 4;
@@ -69,6 +73,7 @@ CoresetTransfer::CoresetTransfer(JobOperation& operation, const RegionClients& r
     plan_batches(region, stored_keys);
     open_download_count_ += 1 + downloads_[region].batches.size();
   }
+  check_free_space(stored_keys.empty() ? regions.size() : 0);
   const auto stored_count = std::ranges::count_if(parts_, [](const PartLocation& part) { return !part.batch_index; });
   operation.progress.advance_transfer(static_cast<double>(stored_count) / static_cast<double>(parts_.size()));
 
@@ -78,9 +83,9 @@ CoresetTransfer::CoresetTransfer(JobOperation& operation, const RegionClients& r
     const bool is_stored = download.keys && stored_keys.contains(download.keys->get_header_key());
     download.header_task = start_task([this, region, is_stored] { download_header(region, is_stored); });
     download.totals_task = start_task([this, region] { download_totals(region); });
-    download.batch_tasks.resize(download.batches.size());
-    for (std::size_t index = 0; index < download.batches.size(); ++index)
-      download.batch_tasks[index] = start_task([this, region, index] { download_batch(region, index); });
+    download.batch_progress.resize(download.batches.size());
+    for (std::size_t index = 0; index < std::min(kStreamCount, download.batches.size()); ++index)
+      download.stream_tasks.push_back(start_task([this, region, index] { download_stream(region, index); }));
   }
   join_started_tasks.set_active(false);
 }
@@ -95,7 +100,7 @@ void CoresetTransfer::join_tasks() {
   for (const RegionDownload& download : downloads_) {
     join_task(download.header_task);
     join_task(download.totals_task);
-    std::ranges::for_each(download.batch_tasks, join_task);
+    std::ranges::for_each(download.stream_tasks, join_task);
   }
 }
 
@@ -157,12 +162,20 @@ void CoresetTransfer::plan_batches(std::size_t region, const std::set<std::strin
   for (const auto& job : cached_jobs_) cache.add_job(*job, kMaxAttemptCount);
 }
 
+void CoresetTransfer::check_free_space(std::size_t new_header_count) const {
+  double row_count = 0;
+  for (const PartLocation& part : parts_) row_count += part.batch_index ? part.expected_row_count : 0;
+  const double row_bytes = estimate_coded_row_bytes(request_.plan, request_.regions.front().plan.explained_share());
+  operation_.dependencies.context.check_free_space(
+      estimate_result_bytes(request_.plan, row_count * row_bytes, new_header_count));
+}
+
 void CoresetTransfer::download_header(std::size_t region, bool is_stored) {
   RegionDownload& download = downloads_[region];
   const std::string& name = download.client.get_region().name();
   if (!download.header) {
     proto::RegionHeader header = fetch_header(operation_, download.client, download.log_size);
-    *header.mutable_initial_centers() = request_.regions[region].initial_centers;
+    *header.mutable_initial_centers() = *request_.regions[region].initial_centers;
     download.keys = make_keys(name, request_.regions[region], download.header.emplace(header.SerializeAsString()));
   }
   const std::string header = std::exchange(download.header, std::nullopt).value();
@@ -187,15 +200,37 @@ void CoresetTransfer::download_totals(std::size_t region) {
   }
   const auto totals = parse_message<proto::CoresetTotals>(*payload);
   download.outcome = totals.outcome();
-  download.weights.emplace(totals.anchor_weights(), get_codec(region).get_anchors().row_count,
+  const std::size_t anchor_count = get_codec(region).get_anchors().row_count;
+  download.weights.emplace(decode_anchor_weights(totals.anchor_weights(), anchor_count), anchor_count,
                            request_.stratum_factors);
   finish_download(0);
 }
 
+void CoresetTransfer::download_stream(std::size_t region, std::size_t stream_index) {
+  auto batches = downloads_[region].batch_progress | std::views::enumerate | std::views::drop(stream_index) |
+                 std::views::stride(kStreamCount);
+  const boost::scope::scope_exit end_batches([&] {
+    for (const auto [index, batch] : batches) batch.end.request_stop();
+  });
+  for (const auto [index, batch] : batches) {
+    download_batch(region, index);
+    batch.is_complete = true;
+    batch.end.request_stop();
+  }
+}
+
+void CoresetTransfer::wait_for_batch(std::size_t region, std::size_t batch_index) const {
+  const RegionDownload& download = downloads_[region];
+  const BatchProgress& batch = download.batch_progress[batch_index];
+  while (!batch.end.stop_requested())
+    operation_.dependencies.runtime.sleep_for(std::chrono::hours(1), batch.end.get_token());
+  // Rethrows the stream's failure.
+  if (!batch.is_complete) download.stream_tasks[batch_index % kStreamCount].get();
+}
+
 void CoresetTransfer::download_batch(std::size_t region, std::size_t batch_index) {
   const RegionDownload& download = downloads_[region];
-  if (batch_index >= kFirstStreamCount) download.batch_tasks.front().get();
-  if (batch_index >= kStreamCount) download.batch_tasks[batch_index - kStreamCount].get();
+  if (batch_index >= kFirstStreamCount) download.header_task.get();
   const RegionCoresetRequest& request = request_.regions[region];
   const std::span<const PartLocation* const> parts = download.batches[batch_index];
   std::vector<RowCache::Query> queries;
@@ -217,8 +252,10 @@ void CoresetTransfer::download_parts(std::span<const PartLocation* const> parts,
                                      const RowCache::CachedParts& cached) const {
   const std::size_t region = parts.front()->region;
   const RegionDownload& download = downloads_[region];
-  // The few batches of an inherited plan take about two round trips of the link's time.
-  const bool is_eager = request_.regions[region].inherited_header != nullptr && download.batches.size() < kStreamCount;
+  // The few batches of an inherited plan take a few round trips of the link's time. The warm start's get the first one.
+  const bool is_eager =
+      request_.regions[region].inherited_header != nullptr && download.batches.size() < kStreamCount &&
+      parts.front()->range.first_fraction < list_warm_ranges(get_row_count(), request_.plan.k).back().end_fraction;
   PartFetch fetch{download.client,
                   download.log_size,
                   is_eager ? CallPriority::kEagerBulk : CallPriority::kBulk,
@@ -263,14 +300,14 @@ const RegionWeights& CoresetTransfer::get_weights(std::size_t region) const {
   return downloads_[region].weights.value();
 }
 
-std::shared_ptr<const PartRows> CoresetTransfer::read_part(const PartLocation& part) const {
-  if (part.batch_index) downloads_[part.region].batch_tasks[*part.batch_index].get();
-  const PartCodec& codec = get_codec(part.region);
+template <typename Load>
+auto CoresetTransfer::load_or_download_part(const PartLocation& part, const Load& load) const {
+  if (part.batch_index) wait_for_batch(part.region, *part.batch_index);
   const std::string key = get_keys(part.region).get_part_key(part.slice, part.part_index);
   const auto decode_part = [&](bool is_linked) {
-    const auto decoded = decoded_parts_.read_part(operation_.dependencies.context, key, codec, part.range);
+    const auto decoded = load(operation_.dependencies.context, key, downloads_[part.region].codec);
     reuses_.lock()->try_emplace(&part, is_linked ? decoded->size : decoded->reused_size);
-    return std::shared_ptr<const PartRows>(decoded, &decoded->rows);
+    return std::shared_ptr<const decltype(decoded->rows)>(decoded, &decoded->rows);
   };
   const RegionCoresetRequest& request = request_.regions[part.region];
   try {
@@ -284,7 +321,19 @@ std::shared_ptr<const PartRows> CoresetTransfer::read_part(const PartLocation& p
   return decode_part(false);
 }
 
-CoresetSample CoresetTransfer::read_rows(SampleRange range) {
+std::shared_ptr<const PartRows> CoresetTransfer::read_part(const PartLocation& part) const {
+  return load_or_download_part(part, [](BlobReader& blobs, const std::string& key, const auto& codec) {
+    return std::make_shared<DecodedPart<PartRows>>(load_part(blobs, key, *codec));
+  });
+}
+
+std::shared_ptr<const RowAttributes> CoresetTransfer::read_attributes(const PartLocation& part) const {
+  return load_or_download_part(part, [](BlobReader& blobs, const std::string& key, const auto& codec) {
+    return std::make_shared<DecodedPart<RowAttributes>>(load_part_attributes(blobs, key, *codec));
+  });
+}
+
+std::vector<SampledPart> CoresetTransfer::read_sampled_parts(SampleRange range) {
   std::vector<const PartLocation*> parts;
   for (const PartLocation& part : parts_) {
     if (is_part_sampled(part.range, part.age, range)) parts.push_back(&part);
@@ -294,15 +343,36 @@ CoresetSample CoresetTransfer::read_rows(SampleRange range) {
   std::vector<std::size_t> order(std::from_range, std::views::iota(0UZ, parts.size()));
   std::ranges::stable_partition(order, [&](std::size_t index) { return !parts[index]->batch_index; });
   run_concurrently(operation_.dependencies.runtime, parts.size(), get_thread_count(), [&](std::size_t position) {
-    operation_.run_task([&] { samples[order[position]].part = read_part(*parts[order[position]]); });
+    operation_.run_task([&] {
+      samples[order[position]].part =
+          load_or_download_part(*parts[order[position]], std::bind_front(&DecodedParts::read_part, &decoded_parts_));
+    });
   });
   for (auto [sample, part] : std::views::zip(samples, parts))
-    sample = {&get_codec(part->region), &get_weights(part->region), part->range.is_priority, std::move(sample.part)};
+    sample = {&get_weights(part->region), part->range.is_priority, std::move(sample.part), part->age};
   run_parallel(samples.size(), [&](std::size_t index) {
     SampledPart& sample = samples[index];
     sample.select_rows(sample.region_weights->rescale_weights(sample.part->attributes, sample.is_priority), range);
   });
-  return assemble_sample(std::move(samples), request_.plan.dimension, range.end_age >= 1);
+  return samples;
+}
+
+CoresetSample CoresetTransfer::read_rows(SampleRange range) {
+  return assemble_sample(read_sampled_parts(range), request_.plan.dimension, range.end_age >= 1);
+}
+
+LabeledSample CoresetTransfer::read_labeled_rows(SampleRange range, MatrixView centers) {
+  const std::vector<SampledPart> parts = read_sampled_parts(range);
+  LabeledSample sample{assemble_sample(parts, request_.plan.dimension, range.end_age >= 1), {}};
+  sample.assignment = decoded_parts_.label_sample(parts, sample.rows.points, centers);
+  return sample;
+}
+
+SearchedSample CoresetTransfer::read_searched_rows(SampleRange range, Float64MatrixView centers) {
+  const std::vector<SampledPart> parts = read_sampled_parts(range);
+  SearchedSample sample{assemble_sample(parts, request_.plan.dimension, range.end_age >= 1), {}};
+  sample.search = decoded_parts_.search_sample(parts, sample.rows.points, centers);
+  return sample;
 }
 
 DeliveredError CoresetTransfer::get_delivered_error() const {
@@ -317,13 +387,13 @@ DeliveredError CoresetTransfer::get_delivered_error() const {
 void CoresetTransfer::wait_for_parts() const {
   for (const RegionDownload& download : downloads_) {
     download.totals_task.get();
-    for (const auto& task : download.batch_tasks) task.get();
+    for (const auto& task : download.stream_tasks) task.get();
   }
 }
 
 proto::Reuse CoresetTransfer::count_reused_rows() const {
   for (const PartLocation& part : parts_) {
-    if (!reuses_.lock()->contains(&part)) std::ignore = read_part(part);
+    if (!reuses_.lock()->contains(&part)) std::ignore = read_attributes(part);
   }
   proto::Reuse total;
   for (const auto reuses = reuses_.lock(); const proto::Reuse& reuse : *reuses | std::views::values) {

@@ -10,6 +10,7 @@
 #include <optional>
 #include <set>
 #include <span>
+#include <stop_token>
 #include <vector>
 
 #include "algorithm/coreset/sample_assembly.h"
@@ -25,7 +26,7 @@ struct RegionCoresetRequest {
   // If set, it is in the relay's log and has `plan`.
   const proto::RegionHeader* inherited_header = nullptr;
   // The predictions of the region's anchors.
-  proto::EncodedAnchors initial_centers;
+  const proto::EncodedAnchors* initial_centers = nullptr;
 };
 
 struct CoresetRequest {
@@ -51,7 +52,7 @@ struct PartLocation {
 // the relays send the others, without the rows that an earlier job or attempt stored. Thread-safe.
 class CoresetTransfer final : public CoresetSampler {
  public:
-  // The references, and the inherited headers, must outlive the object.
+  // The references, and what the request points to, must outlive the object.
   CoresetTransfer(JobOperation& operation, const RegionClients& regions, DecodedParts& decoded_parts,
                   CoresetRequest request);
   // Stops the operation if downloads are still running, and waits for them.
@@ -66,15 +67,23 @@ class CoresetTransfer final : public CoresetSampler {
   [[nodiscard]] const RegionKeys& get_keys(std::size_t region) const;
   [[nodiscard]] const PartCodec& get_codec(std::size_t region) const;
   [[nodiscard]] const RegionWeights& get_weights(std::size_t region) const;
-  // `part` is an element of list_parts(). Downloads it again if its blob is damaged.
+  // `part` is an element of list_parts(). Both download it again if its blob is damaged.
+  [[nodiscard]] std::shared_ptr<const RowAttributes> read_attributes(const PartLocation& part) const;
   [[nodiscard]] std::shared_ptr<const PartRows> read_part(const PartLocation& part) const;
   [[nodiscard]] CoresetSample read_rows(SampleRange range) override;
+  [[nodiscard]] LabeledSample read_labeled_rows(SampleRange range, MatrixView centers) override;
+  [[nodiscard]] SearchedSample read_searched_rows(SampleRange range, Float64MatrixView centers) override;
   [[nodiscard]] DeliveredError get_delivered_error() const;
   void wait_for_parts() const;
   // Returns the rows that did not cross a link. Reads each part that has not been read.
   [[nodiscard]] proto::Reuse count_reused_rows() const;
 
  private:
+  struct BatchProgress {
+    std::stop_source end;  // Signaled once the batch is complete or its stream has failed.
+    std::atomic<bool> is_complete = false;
+  };
+
   struct RegionDownload {
     RegionClient& client;
     std::size_t log_size;
@@ -87,7 +96,8 @@ class CoresetTransfer final : public CoresetSampler {
     std::optional<RegionWeights> weights;
     std::optional<RowCache> cache;
     std::vector<std::vector<const PartLocation*>> batches;
-    std::vector<std::shared_future<void>> batch_tasks;
+    std::deque<BatchProgress> batch_progress;
+    std::vector<std::shared_future<void>> stream_tasks;  // Each downloads every kStreamCount-th batch.
   };
 
   std::shared_future<void> start_task(std::function<void()> task);
@@ -96,10 +106,17 @@ class CoresetTransfer final : public CoresetSampler {
   // Returns the keys of the headers and parts that the job then has.
   std::set<std::string> link_blobs();
   void plan_batches(std::size_t region, const std::set<std::string>& stored_keys);
+  void check_free_space(std::size_t new_header_count) const;
   void download_header(std::size_t region, bool is_stored);
   void download_totals(std::size_t region);
+  void download_stream(std::size_t region, std::size_t stream_index);
+  void wait_for_batch(std::size_t region, std::size_t batch_index) const;
   void download_batch(std::size_t region, std::size_t batch_index);
   void download_parts(std::span<const PartLocation* const> parts, const RowCache::CachedParts& cached) const;
+  // Returns the rows of load(blobs, key, codec), a shared pointer to a DecodedPart.
+  template <typename Load>
+  auto load_or_download_part(const PartLocation& part, const Load& load) const;
+  [[nodiscard]] std::vector<SampledPart> read_sampled_parts(SampleRange range);
   void finish_download(std::size_t part_count);
 
   JobOperation& operation_;

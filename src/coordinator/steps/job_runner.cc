@@ -3,14 +3,14 @@
 #include <algorithm>
 #include <set>
 
-#include "algorithm/plan/budget.h"
-#include "algorithm/plan/message_bounds.h"
-#include "algorithm/plan/scan_budget.h"
+#include "algorithm/budget/budget.h"
+#include "algorithm/budget/message_bounds.h"
+#include "algorithm/budget/scan_budget.h"
 #include "algorithm/sampling/measurement.h"
 #include "algorithm/sampling/rounding_check.h"
 #include "base/hash.h"
 #include "base/message.h"
-#include "coordinator/lifecycle/job_admission.h"
+#include "coordinator/admission/job_admission.h"
 #include "coordinator/relay_client/site_reports.h"
 #include "coordinator/steps/assign_step.h"
 #include "coordinator/steps/center_steps.h"
@@ -89,15 +89,17 @@ proto::JobResult cluster_rows(JobOperation& operation, RegionClients& regions, s
   initial_centers.is_final =
       sources.is_warm_start_final && sources.warm_start->result.solver().refinement_round_count() > 0 &&
       decode_transform(sources.warm_start->result.transform(), job.dimension()).origin == column_transform.origin;
+  std::uint32_t inheritance_count = 0;
   if (outcome.new_weight_share) {
+    inheritance_count = sources.plan_source->result.plan().inheritance_count() + 1;
     initial_centers.baseline = load_baseline(sources.plan_source->result, sources.plan_source->coreset_blobs);
+    if (initial_centers.baseline) initial_centers.baseline->mutable_blocks()->set_search_index(inheritance_count);
     initial_centers.new_weight_share = *outcome.new_weight_share;
   }
-  proto::JobResult result = summarize_reservoirs(operation, regions,
-                                                 {job, transform, sources, initial_centers, steps.get_shared_centers(),
-                                                  steps.get_anchor_predictions(), decoded_parts},
-                                                 outcome);
+  proto::JobResult result = summarize_reservoirs(
+      operation, regions, {job, transform, sources, initial_centers, steps, decoded_parts}, outcome);
   steps.store_plan(outcome, result);
+  result.mutable_plan()->set_inheritance_count(inheritance_count);
   const RoundingOutcome rounding = check_rounding_errors(job, measured, outcome, result.estimated_cost());
   result.set_has_float64_coreset(
       needs_float64_coreset(transform, outcome.total_weight, result.estimated_cost(), job.epsilon()));
@@ -189,6 +191,7 @@ proto::JobResult JobRunner::compute_result(const proto::VersionList& versions, c
   const proto::JobKind kind = specification.parameters().kind();
   if (kind == proto::JOB_KIND_RECLUSTER) {
     job.set_has_unit_centers(decode_transform(sources.source->result.transform(), job.dimension()).has_unit_centers());
+    if (specification.parameters().is_nested()) return nest_segments(operation, job, *sources.source);
     return recluster_coreset(operation, job, *sources.source, sources.warm_start);
   }
 

@@ -1,44 +1,12 @@
 #pragma once
 
-#include <cstdint>
-#include <functional>
 #include <memory>
 #include <span>
-#include <stop_token>
 #include <vector>
 
-#include "algorithm/plan/slices.h"
-#include "base/runtime.h"
-#include "coordinator/relay_client/job_context.h"
-#include "proto/job.pb.h"
-#include "proto/pin.pb.h"
-#include "rpc/transport.h"
+#include "coordinator/relay_client/job_dependencies.h"
 
 namespace coreset {
-
-// Changes whenever the same parameters and versions can give a different result. If the change is in what a
-// site or relay computes, raise kProtocolVersion too, so that a cluster of mixed releases runs no job.
-inline constexpr std::uint32_t kAlgorithmVersion = 14;
-
-struct JobDependencies {
-  Transport& transport;
-  Runtime& runtime;
-  JobContext& context;
-  // Relays and sites reject requests whose epoch is below the highest that they have seen.
-  std::uint64_t epoch = 0;
-  std::stop_token stop_token;
-  // See RegionChannel.
-  std::function<void(std::span<const double> row_counts)> reserve_reservoirs = [](std::span<const double>) {};
-  // See ClusterLimits.
-  std::uint32_t max_message_row_count = 0;
-  // The origin of the steps' times.
-  Milliseconds submit_unix_time{0};
-  // Returns the holders of `sites` that have stored the job's rows since it selected its versions. Thread-safe.
-  std::function<std::vector<proto::SiteHolders>(const std::vector<std::string>& sites)> find_late_holders =
-      [](const std::vector<std::string>&) { return std::vector<proto::SiteHolders>(); };
-  // Returns SitePartitions::partitions for a pinned version. Only a cluster job needs it.
-  std::function<std::vector<PinnedPartition>(const proto::SiteVersion&)> list_partitions;
-};
 
 // Runs the protocol for one job. After a crash, a new runner with the same context resumes from the job's blobs.
 // Methods block and are called from one thread, except get_progress.

@@ -7,18 +7,13 @@
 #include "coordinator/steps/solve_step.h"
 
 namespace coreset {
-namespace {
-
-constexpr const char* kBaselineKey = "baseline";
-
-}  // namespace
 
 RefineOutcome run_refine_step(JobOperation& operation, const RegionClients& regions, CoresetSampler& sampler,
                               const proto::CenterSolution& solution, const RefineRequest& request) {
   const proto::JobSetup& job = request.job;
   ChoiceSteps steps;
   steps.run_round = [&](const CenterRefinement& refinement, std::uint32_t round) {
-    if (refinement.is_warm() && round == 0) request.propose_partition(refinement.get_partition_centers());
+    if (round == 0) request.propose_partition(refinement.get_partition_centers());
     proto::RelayLogEntry entry;
     *entry.mutable_centers() = refinement.get_update();
     for (const auto& region : regions) region->append_entry(entry);
@@ -32,6 +27,7 @@ RefineOutcome run_refine_step(JobOperation& operation, const RegionClients& regi
     return replies;
   };
   steps.solve_cold = [&] { return solve_cold(operation, job, sampler, request.is_complete); };
+  steps.propose_clusters = request.propose_clusters;
   steps.run_both = [&](const std::function<void(std::size_t)>& task) {
     run_concurrently(operation.dependencies.runtime, 2, 2,
                      [&](std::size_t index) { operation.run_task([&] { task(index); }); });
@@ -50,9 +46,13 @@ std::optional<proto::ChallengerBaseline> load_baseline(const proto::JobResult& r
 }
 
 void store_baseline(JobContext& context, const RefineOutcome& outcome, const InitialCenters& initial,
-                    proto::JobResult& result) {
+                    const proto::StoredLabels& labels, proto::JobResult& result) {
   const auto& baseline = outcome.statistics.is_cold_solved() ? outcome.baseline : initial.baseline;
   if (!baseline) return;
+  if (baseline->has_blocks() && !labels.parts().empty()) {
+    context.store_blob(kBaselineLabelsKey, labels.SerializeAsString());
+    result.add_blob_keys(kBaselineLabelsKey);
+  }
   result.add_blob_keys(kBaselineKey);
   if (!outcome.statistics.is_cold_solved() && !context.link_blobs({kBaselineKey}).empty()) return;
   context.store_blob(kBaselineKey, baseline->SerializeAsString());

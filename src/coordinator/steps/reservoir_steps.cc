@@ -7,6 +7,8 @@
 
 #include "algorithm/coreset/coreset_part.h"
 #include "algorithm/plan/stale_plan.h"
+#include "algorithm/refinement/center_refinement.h"
+#include "algorithm/refinement/shared_centers.h"
 #include "algorithm/sampling/plan_inheritance.h"
 #include "algorithm/sampling/site_channel.h"
 #include "base/matrix_operations.h"
@@ -18,8 +20,6 @@ namespace {
 
 constexpr const char* kPlanKey = "plan";
 constexpr std::uint32_t kPlanFormatVersion = 1;
-// The initial centers' squared error at the relays, over a row's mean cost.
-constexpr double kCenterDistortion = 1e-3;
 // A relay that has restarted needs all earlier differences of the centers. Beyond these limits they start from zero
 // again.
 constexpr std::size_t kMaxCenterSizeRatio = 4;
@@ -91,7 +91,7 @@ ReservoirOutcome ReservoirSteps::inherit_plan(const SourceJob& source, const Get
     if (outcome.region_row_counts[region] == 0) continue;
     if (!headers[region].has_plan())
       throw StalePlan(fmt::format("region={} has no stored anchors", partitions_[region].region));
-    used_headers.push_back(headers[region]);
+    *used_headers.emplace_back().mutable_plan() = headers[region].plan();
     forecasts.push_back(outcome.forecasts[region]);
   }
   if (const auto reason = find_coreset_renewal_reason(JobPlan(job_), used_headers, forecasts)) throw StalePlan(*reason);
@@ -99,7 +99,6 @@ ReservoirOutcome ReservoirSteps::inherit_plan(const SourceJob& source, const Get
   outcome.new_weight_share = compute_new_weight_share(partitions_, std::vector(std::from_range, earlier.regions()));
   *measured_.value().index_plan.mutable_transform() = outcome.transform;
   initial_centers_ = get_initial_centers(get_measured());
-  send_initial_centers(outcome.plan.mean_cost());
   return outcome;
 }
 
@@ -130,15 +129,34 @@ void ReservoirSteps::append_centers(const proto::EncodedAnchors& differences, pr
   proto::RelayLogEntry entry;
   *entry.mutable_initial_centers() = center_differences_.emplace_back(differences);
   for (const auto& region : regions_) region->append_entry(entry, scope);
-  shared_centers_ = decode_anchors(differences, job_.dimension(), shared_centers_);
+  apply_center_entry(differences, job_.dimension(), shared_centers_);
 }
 
-// A center that has not moved since the earlier entries keeps its bits, and so the relays keep its rows' labels.
 void ReservoirSteps::send_initial_centers(double mean_cost) {
   if (initial_centers_.row_count == 0) return;
-  const std::vector tolerances(initial_centers_.row_count, static_cast<float>(kCenterDistortion * mean_cost));
+  const std::vector tolerances(initial_centers_.row_count, get_shared_tolerance(mean_cost));
   append_centers(encode_anchors(convert_matrix<float>(initial_centers_), tolerances, shared_centers_),
                  proto::ENTRY_SCOPE_INHERITABLE);
+}
+
+MatrixView ReservoirSteps::share_solution(const proto::CenterSolution& solution) {
+  if (origin_.is_inherited() && has_initial_centers(solution) &&
+      std::cmp_greater_equal(solution.weights_size(), shared_centers_.get_row_count()))
+    append_centers(encode_solution_entry(solution, job_.dimension(), shared_centers_), proto::ENTRY_SCOPE_INHERITABLE);
+  return shared_centers_;
+}
+
+void ReservoirSteps::share_centers(const ReservoirOutcome& outcome, const RefinedCenters& refined) {
+  // A region with one slice keeps no label if its rows change.
+  if (std::ranges::all_of(outcome.slices, [](const RegionSlices& slices) { return slices.summaries.size() <= 1; }))
+    return;
+  operation_.progress.start_step("refine");
+  SharedCenterChain chain = begin_center_chain(refined, outcome.plan.mean_cost());
+  proto::RelayRequest request;
+  *request.mutable_share_centers() = chain.request;
+  coreset::call_regions(operation_, regions_, "refine", "refine/shared", [&](std::size_t) { return request; });
+  center_differences_ = {std::move(chain.first_entry), chain.request.second_entry()};
+  operation_.progress.finish_step("refine");
 }
 
 void ReservoirSteps::store_plan(const ReservoirOutcome& outcome, proto::JobResult& result) const {

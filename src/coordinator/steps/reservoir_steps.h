@@ -8,8 +8,10 @@
 #include <vector>
 
 #include "algorithm/sampling/sampling_driver.h"
+#include "algorithm/solver/refined_centers.h"
 #include "base/matrix.h"
 #include "coordinator/relay_client/region_client.h"
+#include "proto/refinement.pb.h"
 
 namespace coreset {
 
@@ -29,12 +31,18 @@ class ReservoirSteps final : private RegionChannel {
   // The others follow sample_rows. This has the transform of the job's plan.
   [[nodiscard]] const MeasureOutcome& get_measured() const { return measured_.value(); }
 
+  // Precedes the first refinement round. Returns the centers that all relays then have: under an inherited plan those
+  // of a warm `solution`, and otherwise the initial ones.
+  [[nodiscard]] MatrixView share_solution(const proto::CenterSolution& solution);
+
+  // For a job without a warm start, after its last refinement round. Has the relays label their rows under the centers
+  // from which the next job starts, so that it neither sends those nor searches the rows again.
+  void share_centers(const ReservoirOutcome& outcome, const RefinedCenters& refined);
+
   // Stores the plan and the slices for later jobs, and describes them in `result`.
   void store_plan(const ReservoirOutcome& outcome, proto::JobResult& result) const;
 
-  // Returns the initial centers as the relays have received them.
-  [[nodiscard]] MatrixView get_shared_centers() const { return shared_centers_; }
-  // Returns their encoding, unless the plan is inherited.
+  // Returns the encoded initial centers, unless the plan is inherited.
   [[nodiscard]] const proto::EncodedAnchors& get_anchor_predictions() const;
 
  private:

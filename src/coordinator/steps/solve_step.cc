@@ -1,6 +1,6 @@
 #include "coordinator/steps/solve_step.h"
 
-#include "algorithm/solver/center_refinement.h"
+#include "algorithm/refinement/center_refinement.h"
 #include "base/bytes.h"
 #include "base/message.h"
 

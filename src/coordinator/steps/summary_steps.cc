@@ -39,9 +39,9 @@ class CoresetPlanner {
       row_counts_.push_back(reservoirs.region_row_counts[region]);
       const proto::RegionHeader* header =
           reservoirs.inherited_headers.empty() ? nullptr : &reservoirs.inherited_headers[region];
-      request_.regions.push_back({reservoirs.slices[region].summaries,
-                                  header != nullptr ? header->plan() : proto::CoresetPlan(), header,
-                                  header != nullptr ? header->initial_centers() : inputs.anchor_predictions});
+      request_.regions.push_back(
+          {reservoirs.slices[region].summaries, header != nullptr ? header->plan() : proto::CoresetPlan(), header,
+           header != nullptr ? &header->initial_centers() : &inputs.reservoir_steps.get_anchor_predictions()});
     }
     std::erase(regions, nullptr);
     if (!reservoirs.inherited_headers.empty()) return;
@@ -130,18 +130,30 @@ proto::JobResult summarize_reservoirs(JobOperation& operation, RegionClients& re
                                           planner.get_request());
   std::optional<CalibrateStep> calibration(std::in_place, operation, *transfer,
                                            reservoirs.inherited_headers.empty() ? nullptr : inputs.sources.plan_source);
+  const auto finish_clusters = [&](const RefinedCenters& clusters) {
+    return finish_centers(job, inputs.transform, inputs.sources.warm_start, clusters, *transfer,
+                          transfer->get_delivered_error().noise_cost / reservoirs.total_weight);
+  };
+  std::optional<FinishedCenters> finished;  // Of the refined warm solution, until another one or another coreset wins.
   RefineOutcome refined;
   operation.run_task([&] {
-    refined = run_refine_step(operation, regions, *transfer,
-                              run_solve_step(operation, job, *transfer, initial_centers, is_complete),
-                              {job, initial_centers, inputs.shared_centers, is_complete,
-                               [&](Float64MatrixView centers) { calibration->start_labeling(centers); }});
+    const proto::CenterSolution solution = run_solve_step(operation, job, *transfer, initial_centers, is_complete);
+    inputs.decoded_parts.clear_searches();
+    refined = run_refine_step(operation, regions, *transfer, solution,
+                              {job, initial_centers, inputs.reservoir_steps.share_solution(solution), is_complete,
+                               [&](Float64MatrixView centers) {
+                                 solution.is_warm() ? calibration->start_labeling(centers)
+                                                    : calibration->start_search(centers);
+                               },
+                               [&](const RefinedCenters& clusters) { finished = finish_clusters(clusters); }});
   });
   const RefinedCenters& clusters = refined.clusters;
+  if (!refined.statistics.is_warm_start_kept()) finished.reset();
 
   proto::JobResult result;
   *result.mutable_solver() = refined.statistics;
-  store_baseline(operation.dependencies.context, refined, initial_centers, result);
+  store_baseline(operation.dependencies.context, refined, initial_centers, inputs.decoded_parts.encode_labels(),
+                 result);
   proto::AccuracyCheck accuracy = estimate_accuracy(*transfer, clusters.estimated_cost);
   while (!(accuracy.estimated_error() <= plan.epsilon)) {
     if (is_complete || accuracy.attempt_count() == kMaxAttemptCount) {
@@ -157,6 +169,7 @@ proto::JobResult summarize_reservoirs(JobOperation& operation, RegionClients& re
     // A later attempt reuses the rows of the first, which the report does not count.
     if (accuracy.attempt_count() == 1) *result.mutable_reuse() = transfer->count_reused_rows();
     transfer->wait_for_parts();
+    finished.reset();
     calibration.reset();
     transfer.reset();
     inputs.decoded_parts.clear_parts();
@@ -167,21 +180,33 @@ proto::JobResult summarize_reservoirs(JobOperation& operation, RegionClients& re
   }
   *result.mutable_accuracy() = accuracy;
 
-  const RefinedCenters& target = refined.first_round ? *refined.first_round : clusters;
-  calibration->start_labeling(target.partition_centers);
+  const RefinedCenters* target = refined.first_round ? &*refined.first_round : &clusters;
+  calibration->start_labeling(target->partition_centers);
   const double total_weight = reservoirs.total_weight;
-  Float64Matrix centers;
-  operation.run_task([&] {
-    centers = finish_centers(operation, job, inputs.transform, inputs.sources.warm_start, clusters, *transfer,
-                             transfer->get_delivered_error().noise_cost / total_weight, result);
-  });
-  LabeledCoreset coreset = calibration->finish_labeling(target.partition_centers);
+  if (inputs.sources.warm_start != nullptr) operation.progress.start_step("finish");
+  if (!finished) operation.run_task([&] { finished = finish_clusters(clusters); });
+  if (inputs.sources.warm_start != nullptr) operation.progress.finish_step("finish");
+  result.MergeFrom(finished.value().result);
+  inputs.decoded_parts.clear_parts();
+  // The transfer and the calibration continue meanwhile. Without a baseline, the next job searches all rows anyway.
+  if (inputs.sources.warm_start == nullptr && refined.baseline)
+    operation.run_task([&] { inputs.reservoir_steps.share_centers(reservoirs, clusters); });
+  LabeledCoreset coreset = calibration->finish_labeling(*target);
+  // Earlier centers stand for the last round's only if both give about the same rows to each cluster.
+  if (!is_complete &&
+      !std::ranges::equal(coreset.moments.get_centers().get_view().get_values(),
+                          clusters.partition_centers.get_view().get_values()) &&
+      !calibration->are_shifts_small(coreset, *target)) {
+    target = &clusters;
+    coreset = calibration->repeat_labeling(target->partition_centers);
+  }
+  calibration.reset();
   transfer->wait_for_parts();
   if (accuracy.attempt_count() == 1) *result.mutable_reuse() = transfer->count_reused_rows();
   keep_headers(*transfer, regions, result);
   const Calibration factors = is_complete ? coreset.moments.normalize_weights(total_weight)
-                                          : coreset.moments.calibrate_clusters(target, total_weight);
-  run_store_step(operation, job, std::move(coreset), factors, clusters, centers, result);
+                                          : coreset.moments.calibrate_clusters(*target, total_weight);
+  run_store_step(operation, job, std::move(coreset), factors, clusters, finished.value().centers, result);
   return result;
 }
 

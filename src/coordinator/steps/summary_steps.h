@@ -1,6 +1,5 @@
 #pragma once
 
-#include "base/matrix.h"
 #include "coordinator/relay_client/region_client.h"
 #include "coordinator/results/decoded_parts.h"
 #include "coordinator/steps/reservoir_steps.h"
@@ -14,10 +13,7 @@ struct SummaryInputs {
   const proto::RowTransform& transform;
   const JobSources& sources;
   const InitialCenters& initial_centers;
-  // The initial centers as the relays have them.
-  // See ReservoirSteps for these two.
-  MatrixView shared_centers;
-  const proto::EncodedAnchors& anchor_predictions;
+  ReservoirSteps& reservoir_steps;
   DecodedParts& decoded_parts;
 };
 

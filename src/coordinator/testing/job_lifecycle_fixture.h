@@ -7,8 +7,8 @@
 #include <ranges>
 #include <utility>
 
+#include "api/job_json.h"
 #include "catalog/testing/memory_log.h"
-#include "coordinator/api/api_json.h"
 #include "coordinator/lifecycle/catalog_operations.h"
 #include "coordinator/testing/test_cluster.h"
 #include "job_store/lease.h"
@@ -26,6 +26,7 @@ class HookedDatabase final : public Database {
 
   [[nodiscard]] SqlDialect get_dialect() const override { return database_->get_dialect(); }
   ProcessLock try_lock_process() override { return database_->try_lock_process(); }
+  std::optional<std::uint64_t> get_free_bytes() override { return free_bytes; }
   void run_transaction(Access access, const std::function<void(Transaction&)>& body) override {
     if (is_write(access) && before_write) before_write();
     database_->run_transaction(access, body);
@@ -33,6 +34,7 @@ class HookedDatabase final : public Database {
     if (access == Access::kRead && after_next_read) std::exchange(after_next_read, nullptr)();
   }
 
+  std::optional<std::uint64_t> free_bytes;
   std::function<void()> before_write;
   std::function<void()> after_write;
   std::function<void()> after_next_read;
@@ -57,12 +59,12 @@ class JobLifecycleTest : public testing::Test {
 
   void restart_coordinator() {
     operations.reset();
-    lifecycle.reset();
+    jobs.reset();
     database.before_write = database.after_write = nullptr;
     store.emplace(database, acquire_lease(database, "coordinator", Milliseconds(0)).epoch.value());
     catalog.emplace(log);
-    lifecycle.emplace(config, *store, *catalog, cluster, runtime);
-    operations.emplace(config, *catalog, *store, *lifecycle, runtime);
+    jobs.emplace(config, *store, *catalog, cluster, runtime);
+    operations.emplace(config, *catalog, *store, *jobs, runtime);
     operations->recover_jobs();
   }
 
@@ -72,13 +74,13 @@ class JobLifecycleTest : public testing::Test {
   }
 
   std::string submit_job(const proto::JobParameters& parameters = make_parameters(), const std::string& key = "") {
-    return lifecycle->submit_job(parameters, key).specification().job_id();
+    return jobs->submitter.submit_job(parameters, key).specification().job_id();
   }
 
   // Advances jobs until none is ready, with enough time between stages for any release to become due.
   void run_jobs() {
     for (int round = 0; round < 10; ++round) {
-      for (const std::string& job_id : lifecycle->list_ready_jobs()) lifecycle->advance_job(job_id);
+      for (const std::string& job_id : jobs->scheduler.list_ready_jobs()) jobs->scheduler.advance_job(job_id);
       runtime.sleep_for(std::chrono::minutes(1), {});
     }
   }
@@ -89,7 +91,7 @@ class JobLifecycleTest : public testing::Test {
     return store->get_job(job_id);
   }
 
-  std::string get_state(const std::string& job_id) { return get_state_name(lifecycle->get_job(job_id).state()); }
+  std::string get_state(const std::string& job_id) { return get_state_name(jobs->lifecycle.get_job(job_id).state()); }
 
   TemporaryDirectory directory{testing::TempDir(), "lifecycle-"};
   VirtualTimeRuntime runtime;
@@ -99,7 +101,7 @@ class JobLifecycleTest : public testing::Test {
   std::optional<JobStore> store;
   MemoryLog log;
   std::optional<CatalogLeader> catalog;
-  std::optional<JobLifecycle> lifecycle;
+  std::optional<JobServices> jobs;
   std::optional<CatalogOperations> operations;
 };
 

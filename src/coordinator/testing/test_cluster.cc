@@ -3,7 +3,7 @@
 #include "base/error.h"
 #include "base/hash.h"
 #include "base/random.h"
-#include "coordinator/lifecycle/job_admission.h"
+#include "coordinator/admission/job_admission.h"
 #include "relay/log_file.h"
 #include "relay/slice_store.h"
 

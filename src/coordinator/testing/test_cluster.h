@@ -14,7 +14,7 @@
 #include "rpc/cluster_config.h"
 #include "site/site_service.h"
 #include "storage/file_system/memory/memory_file_system.h"
-#include "storage/partitions/segment_store.h"
+#include "storage/store/segment_store.h"
 
 namespace coreset {
 

@@ -4,16 +4,20 @@
 #include <parquet/file_reader.h>
 
 #include <algorithm>
-#include <fstream>
-#include <iterator>
 #include <map>
 #include <ranges>
 #include <set>
 #include <string>
 
 #include "base/error.h"
+#include "base/hash.h"
+#include "base/object_uri.h"
+#include "base/runtime.h"
+#include "formats/arrow/arrow_input_file.h"
+#include "formats/arrow/arrow_status.h"
 #include "formats/arrow/open_row_reader.h"
 #include "formats/input_listing.h"
+#include "formats/input_tree.h"
 #include "formats/stale_files.h"
 
 namespace coreset {
@@ -24,9 +28,15 @@ namespace fs = std::filesystem;
 // Returns null if `path` is no Parquet file.
 std::shared_ptr<parquet::FileMetaData> read_footer(const fs::path& path) {
   try {
-    std::error_code ignored;
-    return fs::is_regular_file(path, ignored) ? parquet::ParquetFileReader::OpenFile(path)->metadata() : nullptr;
-  } catch (const parquet::ParquetException&) {
+    if (get_input_type(path) != fs::file_type::regular) return nullptr;
+    return parquet::ParquetFileReader::Open(make_arrow_file(std::make_shared<InputFile>(path)))->metadata();
+  } catch (const parquet::ParquetException& error) {
+    rethrow_io_error(error, path);
+    return nullptr;
+  } catch (const fs::filesystem_error&) {
+    return nullptr;
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::kPermissionDenied) throw;
     return nullptr;
   }
 }
@@ -38,7 +48,8 @@ std::set<fs::path> read_summary(const fs::path& directory) {
   for (int index = 0; summary && summary->num_columns() > 0 && index < summary->num_row_groups(); ++index) {
     const fs::path path = summary->RowGroup(index)->ColumnChunk(0)->file_path();
     if (path.empty() || path.is_absolute()) return {};  // It does not describe this directory.
-    files.insert((directory / path).lexically_normal());
+    files.insert(is_object_uri(directory) ? directory / path.lexically_normal()
+                                          : (directory / path).lexically_normal());
   }
   return files;
 }
@@ -56,7 +67,7 @@ void check_summary(const fs::path& root, const std::set<fs::path>& listed_files,
                           return std::ranges::mismatch(directory, path).in1 == directory.end();
                         });
   if (expected_files.begin() == expected_files.end()) return;
-  for (const fs::path& path : expected_files) check_agreement(fs::exists(path), "lists the missing", path);
+  for (const fs::path& path : expected_files) check_agreement(is_input_present(path), "lists the missing", path);
   for (const fs::path& path : list_input_files({&directory, 1})) {
     // A summary lists row groups, so it omits a file without rows.
     const auto footer = listed_files.contains(path) ? nullptr : read_footer(path);
@@ -64,12 +75,31 @@ void check_summary(const fs::path& root, const std::set<fs::path>& listed_files,
   }
 }
 
+constexpr std::uint64_t kBlockSizeBytes = 1 << 16;
+constexpr std::size_t kConcurrentReadCount = 16;
+
+std::vector<std::byte> read_block(const InputFile& file, std::uint64_t offset) {
+  std::vector<std::byte> block(std::min(kBlockSizeBytes, file.get_size_bytes() - offset));
+  file.read_bytes(offset, block);
+  return block;
+}
+
+std::uint64_t compute_first_block_checksum(const fs::path& path) {
+  const InputFile file(path);
+  file.plan_reads({});
+  return compute_checksum(read_block(file, 0));
+}
+
+// For files of one size.
 struct ContentOrder {
   bool operator()(const fs::path& left, const fs::path& right) const {
-    std::ifstream left_stream(left);
-    std::ifstream right_stream(right);
-    using Iterator = std::istreambuf_iterator<char>;
-    return std::lexicographical_compare(Iterator(left_stream), Iterator(), Iterator(right_stream), Iterator());
+    const InputFile left_file(left);
+    const InputFile right_file(right);
+    for (std::uint64_t offset = 0; offset < left_file.get_size_bytes(); offset += kBlockSizeBytes) {
+      const auto order = read_block(left_file, offset) <=> read_block(right_file, offset);
+      if (std::is_neq(order)) return std::is_lt(order);
+    }
+    return false;
   }
 };
 
@@ -78,10 +108,10 @@ struct ContentOrder {
 void check_parquet_summaries(std::span<const fs::path> paths) {
   std::map<fs::path, std::set<fs::path>> summaries;
   for (const fs::path& path : paths) {
-    if (std::error_code ignored; !fs::is_directory(path, ignored)) continue;
-    const fs::path directory = fs::canonical(path);
-    for (fs::path root = directory; root.has_relative_path();) {
-      root = root.parent_path();
+    if (!is_input_directory(path)) continue;
+    const fs::path directory = get_canonical_input(path);
+    for (fs::path root = directory; root != get_parent_input(root);) {
+      root = get_parent_input(root);
       if (!summaries.contains(root)) summaries[root] = read_summary(root);
       check_summary(root, summaries[root], directory);
     }
@@ -90,20 +120,29 @@ void check_parquet_summaries(std::span<const fs::path> paths) {
   for (std::vector pending(std::from_range, paths); !pending.empty();) {
     const fs::path path = std::move(pending.back());
     pending.pop_back();
-    if (std::error_code ignored; !fs::is_directory(path, ignored) || !visited_paths.insert(fs::canonical(path)).second)
-      continue;
+    if (!is_input_directory(path) || !visited_paths.insert(get_canonical_input(path)).second) continue;
     pending.append_range(list_input_directory(path).directories);
-    const fs::path directory = fs::canonical(path);
+    const fs::path directory = get_canonical_input(path);
     check_summary(directory, read_summary(directory), directory);
   }
 }
 
 void check_files_are_no_copies(std::span<const fs::path> files, const ReaderOptions& options) {
   if (options.id_column.empty()) return;
-  std::map<std::pair<fs::path, std::uintmax_t>, std::set<fs::path, ContentOrder>> groups;  // By columns and size.
+  using Key = std::tuple<fs::path, std::uint64_t, std::uint64_t>;  // The columns, the size and a checksum.
+  std::vector<Key> keys;
+  std::map<Key, std::size_t> file_counts;
   for (const fs::path& path : files) {
-    std::error_code ignored;
-    const auto [original, is_new] = groups[{get_directory_columns(path), fs::file_size(path, ignored)}].insert(path);
+    const std::uint64_t size_bytes = path == kStandardInputPath ? UINT64_MAX : get_input_size_bytes(path);
+    ++file_counts[keys.emplace_back(get_directory_columns(path), size_bytes, 0)];
+  }
+  // Uncompressed files of one row count have one size, and each comparison of objects takes several requests.
+  run_concurrently(get_system_runtime(), files.size(), kConcurrentReadCount, [&](std::size_t index) {
+    if (file_counts.at(keys[index]) > 1) std::get<2>(keys[index]) = compute_first_block_checksum(files[index]);
+  });
+  std::map<Key, std::set<fs::path, ContentOrder>> groups;
+  for (const auto& [path, key] : std::views::zip(files, keys)) {
+    const auto [original, is_new] = groups[key].insert(path);
     RowBatch batch;
     check_argument(is_new || !open_row_reader(path, options)->read_batch(batch),
                    "cannot read path={}: it has the same bytes as path={}, so each ID would count twice; remove one",

@@ -2,7 +2,6 @@
 
 #include <arrow/buffer.h>
 #include <arrow/c/bridge.h>
-#include <arrow/io/file.h>
 #include <arrow/io/stdio.h>
 #include <arrow/io/transform.h>
 #include <arrow/ipc/reader.h>
@@ -10,6 +9,7 @@
 
 #include <array>
 
+#include "formats/arrow/arrow_input_file.h"
 #include "formats/arrow/arrow_status.h"
 #include "formats/input_file.h"
 #include "formats/table/record_batch_reader.h"
@@ -50,10 +50,11 @@ arrow::Result<BatchSource> open_stream(std::shared_ptr<arrow::io::InputStream> s
 
 arrow::Result<BatchSource> open_source(const std::filesystem::path& path) {
   if (path == kStandardInputPath) return open_stream(std::make_shared<arrow::io::StdinStream>());
-  ARROW_ASSIGN_OR_RAISE(const auto file, arrow::io::ReadableFile::Open(path.string()));
+  const auto input = std::make_shared<InputFile>(path);
+  const auto file = make_arrow_file(input);
   constexpr std::array kFileMagic = {'A', 'R', 'R', 'O', 'W', '1'};
-  if (InputFile(path).read_value<std::array<char, kFileMagic.size()>>(0) != kFileMagic) return open_stream(file);
-  InputFile(path).check_is_not_concatenation(std::string_view(kFileMagic), 0);
+  if (input->read_value<std::array<char, kFileMagic.size()>>(0) != kFileMagic) return open_stream(file);
+  input->check_is_not_concatenation(std::string_view(kFileMagic), 0);
   ARROW_ASSIGN_OR_RAISE(const auto reader, arrow::ipc::RecordBatchFileReader::Open(file, make_read_options()));
   return BatchSource{reader->schema(), [reader, index = 0]() mutable -> BatchResult {
                        if (index == reader->num_record_batches()) return nullptr;
@@ -66,8 +67,11 @@ arrow::Result<BatchSource> open_source(const std::filesystem::path& path) {
 std::unique_ptr<RowReader> open_ipc_reader(const std::filesystem::path& path, const ReaderOptions& options) {
   const BatchSource source = unwrap_read_result(open_source(path), path);
   // Arrow's reader does not check that offsets and dictionary indexes stay within their buffers.
-  auto batches = arrow::MakeFunctionIterator([source]() -> BatchResult {
-    ARROW_ASSIGN_OR_RAISE(auto batch, source.read_batch());
+  auto batches = arrow::MakeFunctionIterator([source, path]() -> BatchResult {
+    BatchResult result = source.read_batch();
+    // The C interface would turn an I/O error into text.
+    if (result.status().detail()) check_read_status(result.status(), path);
+    ARROW_ASSIGN_OR_RAISE(auto batch, std::move(result));
     if (batch) ARROW_RETURN_NOT_OK(batch->ValidateFull());
     return batch;
   });

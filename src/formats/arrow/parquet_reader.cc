@@ -13,8 +13,11 @@
 #include <ranges>
 
 #include "base/parallel.h"
+#include "formats/arrow/arrow_input_file.h"
 #include "formats/arrow/arrow_status.h"
+#include "formats/arrow/dense_column_reader.h"
 #include "formats/arrow/parquet_value_cursor.h"
+#include "formats/arrow/table_columns.h"
 #include "formats/input_file.h"
 #include "formats/table/record_batch_reader.h"
 
@@ -27,6 +30,14 @@ constexpr std::int64_t kScalarBatchValueCount = std::int64_t{1} << 23;
 constexpr double kMaxBatchRowCount = 1 << 15;
 // One cache line of a row.
 constexpr std::size_t kColumnsPerTask = 16;
+// Holds most footers and page indexes.
+constexpr std::uint64_t kTailSizeBytes = 256 << 10;
+
+ByteRange locate_column_chunk(const parquet::ColumnChunkMetaData& chunk) {
+  const bool has_dictionary = chunk.has_dictionary_page() && chunk.dictionary_page_offset() > 0;
+  return {static_cast<std::uint64_t>(has_dictionary ? chunk.dictionary_page_offset() : chunk.data_page_offset()),
+          static_cast<std::uint64_t>(chunk.total_compressed_size())};
+}
 
 bool contains_duration(const std::shared_ptr<arrow::Field>& field) {
   return field->type()->id() == arrow::Type::DURATION ||
@@ -45,19 +56,27 @@ std::shared_ptr<const arrow::KeyValueMetadata> get_extension_metadata(const arro
 
 class ParquetReader final : public RecordBatchReader {
  public:
-  ParquetReader(const std::filesystem::path& path, const ReaderOptions& options) : RecordBatchReader(path, options) {
+  ParquetReader(const std::filesystem::path& path, const ReaderOptions& options)
+      : RecordBatchReader(path, options), input_(std::make_shared<InputFile>(path)) {
+    if (!options.is_ingested) input_->record_block_checksums();
     ArrowSchema schema{};
     check_read_status(arrow::ExportSchema(*open_file(), &schema), path);
-    for (const auto indexes :
-         select_fields(schema, /*omits_unused_fields=*/true) | std::views::chunk(kColumnsPerTask)) {
-      column_tasks_.emplace_back();
-      for (const std::size_t index : indexes) add_leaf_columns(file_->manifest().schema_fields[index]);
+    for (const std::size_t index : select_fields(schema, /*omits_unused_fields=*/true)) {
+      const parquet::arrow::SchemaField& field = file_->manifest().schema_fields[index];
+      const bool may_be_dense = DenseColumnReader::supports_field(*file_->manifest().descr, field);
+      if (column_tasks_.empty() || column_tasks_.back().fields.size() == kColumnsPerTask ||
+          column_tasks_.back().may_be_dense != may_be_dense) {
+        column_tasks_.push_back({.may_be_dense = may_be_dense});
+      }
+      column_tasks_.back().fields.push_back(&field);
+      add_leaf_columns(field);
     }
     // All features may come from directory names.
     if (column_tasks_.empty()) column_tasks_.emplace_back();
     find_value_columns();
     if (!options.is_ingested) check_footer_covers_file();
     index_row_groups();
+    plan_reads();
     find_dimension();
   }
 
@@ -67,6 +86,10 @@ class ParquetReader final : public RecordBatchReader {
     for (std::size_t group = 0; group < sizes.size(); ++group)
       sizes[group] = group_offsets_[group + 1] - group_offsets_[group];
     return sizes;
+  }
+
+  [[nodiscard]] std::optional<std::uint64_t> find_block_checksum(std::size_t block_index) const override {
+    return input_->find_block_checksum(block_index);
   }
 
   bool try_read_valid_rows(std::span<const std::uint64_t> row_indexes, MutableMatrixView output,
@@ -79,6 +102,7 @@ class ParquetReader final : public RecordBatchReader {
                           : gather_scalars(group_index, row_indexes, output, origin);
     } catch (const parquet::ParquetException& error) {
       for (ValueColumn& column : value_columns_) column.cursor.reset();
+      rethrow_io_error(error, get_path());
       refuse_file("the file is truncated or damaged: {}", error.what());
     }
     return true;
@@ -87,7 +111,11 @@ class ParquetReader final : public RecordBatchReader {
  private:
   // Consecutive fields that one thread decodes.
   struct ColumnTask {
+    bool may_be_dense = false;
+    std::vector<const parquet::arrow::SchemaField*> fields;
     std::vector<int> leaf_indexes;
+    // Of the open row group. Arrow's reader takes over at the first batch that is not dense.
+    std::vector<DenseColumnReader> dense_readers;
     std::unique_ptr<arrow::RecordBatchReader> reader;
   };
   struct ValueColumn {
@@ -153,7 +181,10 @@ class ParquetReader final : public RecordBatchReader {
     parquet::ArrowReaderProperties arrow_properties;
     arrow_properties.set_pre_buffer(false);
     parquet::arrow::FileReaderBuilder builder;
-    check_read_status(builder.OpenFile(get_path().string(), /*memory_map=*/false, properties), get_path());
+    const std::uint64_t tail_size_bytes = std::min(kTailSizeBytes, input_->get_size_bytes());
+    const RangeGroup tail = {{input_->get_size_bytes() - tail_size_bytes, tail_size_bytes}};
+    input_->plan_reads({&tail, 1});
+    check_read_status(builder.Open(make_arrow_file(input_), properties), get_path());
     // Without the stored Arrow schema, every kind of list is read as a plain list. With it, Arrow fails a whole batch
     // on one null fixed-size list. The reader has no option to ignore the schema.
     const std::shared_ptr<parquet::FileMetaData> metadata = builder.raw_reader()->metadata();
@@ -173,6 +204,8 @@ class ParquetReader final : public RecordBatchReader {
       const std::shared_ptr<arrow::Field>& stored = stored_schema->field(index);
       fields[index] = contains_duration(stored) ? stored : fields[index]->WithMetadata(get_extension_metadata(*stored));
     }
+    if (!get_options().table_columns.empty())
+      apply_table_columns(get_options().table_columns, *metadata->schema(), get_path(), fields);
     return arrow::schema(std::move(fields), schema->metadata());
   }
 
@@ -187,13 +220,27 @@ class ParquetReader final : public RecordBatchReader {
     std::uint64_t end_offset = 0;
     if (metadata->num_row_groups() > 0 && metadata->num_columns() > 0) {
       const auto group = metadata->RowGroup(metadata->num_row_groups() - 1);
-      const auto chunk = group->ColumnChunk(metadata->num_columns() - 1);
-      const bool has_dictionary = chunk->has_dictionary_page() && chunk->dictionary_page_offset() > 0;
-      end_offset =
-          static_cast<std::uint64_t>(has_dictionary ? chunk->dictionary_page_offset() : chunk->data_page_offset()) +
-          static_cast<std::uint64_t>(chunk->total_compressed_size());
+      end_offset = locate_column_chunk(*group->ColumnChunk(metadata->num_columns() - 1)).get_end();
     }
-    InputFile(get_path()).check_is_not_concatenation("PAR1", end_offset);
+    input_->check_is_not_concatenation("PAR1", end_offset);
+  }
+
+  // A job's sample is dense enough to need almost every page, so whole column chunks are planned.
+  void plan_reads() const {
+    const std::shared_ptr<parquet::FileMetaData> metadata = file_->parquet_reader()->metadata();
+    const std::uint64_t size_bytes = input_->get_size_bytes();
+    std::vector<RangeGroup> groups(metadata->num_row_groups());
+    for (int index = 0; index < metadata->num_row_groups(); ++index) {
+      const std::unique_ptr<parquet::RowGroupMetaData> group = metadata->RowGroup(index);
+      for (const ColumnTask& task : column_tasks_) {
+        for (const int leaf_index : task.leaf_indexes) {
+          const ByteRange range = locate_column_chunk(*group->ColumnChunk(leaf_index));
+          if (range.offset <= size_bytes && range.size_bytes <= size_bytes - range.offset)
+            groups[index].push_back(range);
+        }
+      }
+    }
+    input_->plan_reads(groups);
   }
 
   void index_row_groups() {
@@ -204,7 +251,7 @@ class ParquetReader final : public RecordBatchReader {
       group_offsets_.push_back(group_offsets_.back() +
                                static_cast<std::uint64_t>(std::max<std::int64_t>(0, group->num_rows())));
       if (has_vector_column()) {
-        for (const int leaf_index : column_tasks_.front().leaf_indexes)
+        for (const int leaf_index : column_tasks_ | std::views::transform(&ColumnTask::leaf_indexes) | std::views::join)
           value_count += static_cast<double>(group->ColumnChunk(leaf_index)->num_values());
       }
     }
@@ -216,14 +263,47 @@ class ParquetReader final : public RecordBatchReader {
         has_vector_column()
             ? kVectorBatchValueCount / std::max(1.0, value_count / static_cast<double>(group_offsets_.back() + 1))
             : kScalarBatchValueCount / static_cast<double>(get_dimension());
-    file_->set_batch_size(static_cast<std::int64_t>(std::clamp(batch_size, 1.0, kMaxBatchRowCount)));
+    batch_row_count_ = static_cast<std::int64_t>(std::clamp(batch_size, 1.0, kMaxBatchRowCount));
+    file_->set_batch_size(batch_row_count_);
+  }
+
+  // Returns null if the batch is not dense, or is damaged, which Arrow's reader then reports.
+  std::shared_ptr<arrow::RecordBatch> try_decode_dense_part(ColumnTask& task, int group_index) const {
+    const std::int64_t row_count =
+        std::min(batch_row_count_, static_cast<std::int64_t>(group_offsets_[group_index + 1] - group_row_index_));
+    arrow::FieldVector fields;
+    arrow::ArrayVector columns;
+    try {
+      for (const parquet::arrow::SchemaField* field : task.fields) {
+        if (task.dense_readers.size() == columns.size())
+          task.dense_readers.emplace_back(*file_->parquet_reader(), group_index, *field);
+        fields.push_back(field->field);
+        columns.push_back(task.dense_readers[columns.size()].read_rows(row_count));
+        if (!columns.back()) return nullptr;
+      }
+    } catch (const parquet::ParquetException& error) {
+      rethrow_io_error(error, get_path());
+      return nullptr;
+    }
+    return arrow::RecordBatch::Make(arrow::schema(std::move(fields)), row_count, std::move(columns));
+  }
+
+  std::shared_ptr<arrow::RecordBatch> decode_next_part(ColumnTask& task, int group_index) const {
+    if (!task.reader) {
+      if (auto part = task.may_be_dense ? try_decode_dense_part(task, group_index) : nullptr) return part;
+      task.dense_readers.clear();
+      task.reader = unwrap_read_result(file_->GetRecordBatchReader({group_index}, task.leaf_indexes), get_path());
+      for (std::uint64_t row = group_offsets_[group_index]; row < group_row_index_; row += batch_row_count_)
+        check_read_status(task.reader->Next().status(), get_path());
+    }
+    return unwrap_read_result(task.reader->Next(), get_path());
   }
 
   // Returns null at the end of the row group, and if the columns differ in length.
-  std::shared_ptr<arrow::RecordBatch> decode_next_batch() {
+  std::shared_ptr<arrow::RecordBatch> decode_next_batch(int group_index) {
     arrow::RecordBatchVector parts(column_tasks_.size());
     run_parallel_in_order(parts.size(), parts.size(), [&](std::size_t index, std::size_t /*worker_index*/) {
-      parts[index] = unwrap_read_result(column_tasks_[index].reader->Next(), get_path());
+      parts[index] = decode_next_part(column_tasks_[index], group_index);
     });
     arrow::FieldVector fields;
     arrow::ArrayVector columns;
@@ -245,11 +325,11 @@ class ParquetReader final : public RecordBatchReader {
     if (std::exchange(open_group_index_, -1) != group_index || row_index < group_row_index_) {
       for (ColumnTask& task : column_tasks_) {
         task.reader.reset();
-        task.reader = unwrap_read_result(file_->GetRecordBatchReader({group_index}, task.leaf_indexes), get_path());
+        task.dense_readers.clear();
       }
       group_row_index_ = group_end[-1];
     }
-    const std::shared_ptr<arrow::RecordBatch> batch = decode_next_batch();
+    const std::shared_ptr<arrow::RecordBatch> batch = decode_next_batch(group_index);
     records.first_row_index = group_row_index_;
     if (batch) group_row_index_ += static_cast<std::uint64_t>(batch->num_rows());
     // No checksum covers a page's header, and Arrow ends a column chunk without an error if its pages hold too few
@@ -263,11 +343,13 @@ class ParquetReader final : public RecordBatchReader {
     return true;
   }
 
+  std::shared_ptr<InputFile> input_;
   std::unique_ptr<parquet::arrow::FileReader> file_;
   std::vector<ColumnTask> column_tasks_;
   std::vector<std::uint64_t> group_offsets_ = {0};  // The index of each row group's first row, then the row count.
   // The vector column, or one per coordinate. Empty unless ParquetValueCursor supports every feature.
   std::vector<ValueColumn> value_columns_;
+  std::int64_t batch_row_count_ = 1;
   int open_group_index_ = -1;
   std::uint64_t group_row_index_ = 0;  // The index in the file of the next row of column_tasks_.
 };

@@ -2,6 +2,7 @@
 #include <arrow/io/file.h>
 #include <arrow/ipc/writer.h>
 #include <arrow/json/from_string.h>
+#include <fmt/ranges.h>
 #include <parquet/arrow/writer.h>
 #include <parquet/file_reader.h>
 
@@ -95,6 +96,66 @@ TEST_F(ParquetTest, ValidRowsAreReadAcrossSkippedPagesInAnyOrderOfCalls) {
       }
     }
   }
+}
+
+TEST_F(ParquetTest, OneIrregularRowAmongDensePagesIsFound) {
+  // With 100 values a row, a batch ends at row 655, and a page every 5 rows.
+  constexpr std::size_t kRowCount = 1500;
+  const auto make_list = [](std::size_t row, std::size_t length) {
+    return fmt::format("[{}]", fmt::join(std::vector(length, row), ","));
+  };
+  for (const auto version : {parquet::ParquetDataPageVersion::V1, parquet::ParquetDataPageVersion::V2}) {
+    for (const std::size_t invalid_row : {3, 654, 655, 656, 1498}) {
+      // Each pair of lists keeps the chunk's value count.
+      for (const auto& [first, second] :
+           {std::pair(make_list(0, 101), make_list(0, 99)),
+            {"null", make_list(0, 199)},
+            {"[]", make_list(0, 199)},
+            {"[null," + make_list(0, 99).substr(1), "[null," + make_list(0, 99).substr(1)}}) {
+        std::vector<std::string> lists;
+        std::vector<float> expected_values;
+        for (std::size_t row = 0; row < kRowCount; ++row) {
+          lists.push_back(row == invalid_row ? first : row == kRowCount - 1 ? second : make_list(row, 100));
+          if (row != invalid_row && row != kRowCount - 1)
+            expected_values.insert(expected_values.end(), 100, static_cast<float>(row));
+        }
+        parquet::WriterProperties::Builder properties;
+        properties.data_page_version(version)->data_pagesize(1)->write_batch_size(500)->disable_dictionary();
+        const auto table =
+            make_table({{"vector", arrow::list(arrow::float32()), fmt::format("[{}]", fmt::join(lists, ","))}});
+        ASSERT_TRUE(parquet::arrow::WriteTable(*table, arrow::default_memory_pool(),
+                                               *arrow::io::FileOutputStream::Open(get_file_path()), kRowCount,
+                                               properties.build())
+                        .ok());
+        EXPECT_THAT(get_refusal(), HasSubstr(fmt::format("row {}:", invalid_row)));
+        EXPECT_EQ(read_file({.skip_invalid_rows = true}).values, expected_values);
+      }
+    }
+  }
+}
+
+TEST_F(ParquetTest, ManyFloatColumnsAreTransposedInTheOrderOfTheFeatures) {
+  constexpr std::size_t kColumnCount = 41;
+  constexpr std::size_t kRowCount = 23;
+  std::vector<Column> columns;
+  ReaderOptions options{.skip_invalid_rows = true};
+  for (std::size_t column = 0; column < kColumnCount; ++column) {
+    std::vector<std::string> values(kRowCount);
+    for (std::size_t row = 0; row < kRowCount; ++row)
+      values[row] = row == 5 && column == 30 ? "null" : std::to_string(100 * row + column);
+    columns.push_back({fmt::format("f{}", column), column == 20 ? arrow::int32() : arrow::float32(),
+                       fmt::format("[{}]", fmt::join(values, ","))});
+    options.feature_columns.push_back(fmt::format("f{}", (column + 2) % kColumnCount));
+  }
+  ASSERT_TRUE(parquet::arrow::WriteTable(*make_table(columns), arrow::default_memory_pool(),
+                                         *arrow::io::FileOutputStream::Open(get_file_path()))
+                  .ok());
+  std::vector<float> expected_values;
+  for (std::size_t index = 0; index < kRowCount * kColumnCount; ++index) {
+    const std::size_t row = index / kColumnCount;
+    if (row != 5) expected_values.push_back(static_cast<float>(100 * row + (index + 2) % kColumnCount));
+  }
+  EXPECT_EQ(read_file(options).values, expected_values);
 }
 
 TEST_F(ParquetTest, ValidRowsOfScalarColumnsAreGatheredInTheOrderOfTheFeatures) {

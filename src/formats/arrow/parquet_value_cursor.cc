@@ -7,23 +7,6 @@
 #include <array>
 
 namespace coreset {
-namespace {
-
-template <typename Visitor>
-void visit_column(parquet::ColumnReader& column, const Visitor& visit) {
-  switch (column.type()) {
-    case parquet::Type::INT32:
-      return visit(static_cast<parquet::Int32Reader&>(column));
-    case parquet::Type::INT64:
-      return visit(static_cast<parquet::Int64Reader&>(column));
-    case parquet::Type::FLOAT:
-      return visit(static_cast<parquet::FloatReader&>(column));
-    default:
-      return visit(static_cast<parquet::DoubleReader&>(column));
-  }
-}
-
-}  // namespace
 
 ParquetValueCursor::ParquetValueCursor(parquet::ParquetFileReader& file, int group_index, int leaf_index)
     : group_index_(group_index), group_(file.RowGroup(group_index)) {
@@ -48,7 +31,7 @@ bool ParquetValueCursor::supports_column(const parquet::ColumnDescriptor& column
 void ParquetValueCursor::read_next_values(std::span<float> output, std::span<const double> origin) {
   while (!output.empty()) {
     std::int64_t count = 0;
-    visit_column(*column_, [&]<typename Reader>(Reader& column) {
+    visit_number_column(*column_, [&]<typename Reader>(Reader& column) {
       if constexpr (std::is_same_v<typename Reader::T, float>) {
         if (origin.empty()) return void(column.ReadBatch(std::ssize(output), nullptr, nullptr, output.data(), &count));
       }
@@ -74,7 +57,7 @@ void ParquetValueCursor::read_values(std::uint64_t first_value_index, std::span<
   if (target_ >= page_end_) {
     if (position_ < page_end_) {
       const auto count = static_cast<std::int64_t>(page_end_ - position_);
-      visit_column(*column_, [&](auto& column) { column.Skip(count); });
+      visit_number_column(*column_, [&](auto& column) { column.Skip(count); });
     }
     // Loads the page of the target.
     position_ = column_->HasNext() ? page_begin_ : page_end_;

@@ -9,6 +9,21 @@
 
 namespace coreset {
 
+// For a column of INT32, INT64, FLOAT or DOUBLE.
+template <typename Visitor>
+void visit_number_column(parquet::ColumnReader& column, const Visitor& visit) {
+  switch (column.type()) {
+    case parquet::Type::INT32:
+      return visit(static_cast<parquet::Int32Reader&>(column));
+    case parquet::Type::INT64:
+      return visit(static_cast<parquet::Int64Reader&>(column));
+    case parquet::Type::FLOAT:
+      return visit(static_cast<parquet::FloatReader&>(column));
+    default:
+      return visit(static_cast<parquet::DoubleReader&>(column));
+  }
+}
+
 // Reads one column chunk of floats or signed integers by value index, on condition that it has no null and no empty
 // list up to the last value read. It decodes no levels, and decompresses only the pages that it needs. Not thread-safe.
 //

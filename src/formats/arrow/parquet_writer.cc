@@ -15,6 +15,8 @@
 #include <numeric>
 
 #include "base/error.h"
+#include "base/object_uri.h"
+#include "formats/arrow/s3_output_object.h"
 #include "formats/output_file.h"
 
 namespace coreset {
@@ -23,14 +25,18 @@ namespace {
 constexpr int kFormatVersion = 5;
 constexpr std::size_t kRowGroupValueCount = std::size_t{1} << 22;
 
-// Adapts OutputFile to Arrow, which expects a status instead of an exception.
+// Adapts OutputFile and OutputObject to Arrow, which expects a status instead of an exception.
 class FileStream final : public arrow::io::OutputStream {
  public:
-  explicit FileStream(const std::filesystem::path& path) : file_(path) {}
+  explicit FileStream(const std::filesystem::path& path)
+      : file_(is_object_uri(path) ? Output(std::in_place_type<OutputObject>, path)
+                                  : Output(std::in_place_type<OutputFile>, path)) {}
 
   arrow::Status Write(const void* data, std::int64_t size_bytes) override {
     try {
-      file_.append_bytes({static_cast<const char*>(data), static_cast<std::size_t>(size_bytes)});
+      rethrow_failure();
+      const std::string_view bytes(static_cast<const char*>(data), size_bytes);
+      std::visit([&](auto& file) { file.append_bytes(bytes); }, file_);
     } catch (const Error& error) {
       failure_ = std::current_exception();
       return arrow::Status::IOError(error.what());
@@ -42,13 +48,20 @@ class FileStream final : public arrow::io::OutputStream {
   arrow::Status Close() override { return arrow::Status::OK(); }
   [[nodiscard]] bool closed() const override { return false; }
 
-  void commit() { file_.commit(); }
+  void commit(const std::function<void()>& check_before_replacement) {
+    if (auto* file = std::get_if<OutputFile>(&file_)) {
+      return file->commit(OutputFile::Durability::kSynced, check_before_replacement);
+    }
+    std::get<OutputObject>(file_).commit(check_before_replacement);
+  }
   void rethrow_failure() const {
     if (failure_) std::rethrow_exception(failure_);
   }
 
  private:
-  OutputFile file_;
+  using Output = std::variant<OutputFile, OutputObject>;
+
+  Output file_;
   std::int64_t position_ = 0;
   std::exception_ptr failure_;
 };
@@ -88,9 +101,9 @@ class TableWriter {
     check_status(writer_->WriteRecordBatch(*records));
   }
 
-  void commit() {
+  void commit(const std::function<void()>& check_before_replacement = {}) {
     check_status(writer_->Close());
-    stream_->commit();
+    stream_->commit(check_before_replacement);
   }
 
   void check_status(const arrow::Status& status) const {
@@ -238,6 +251,8 @@ void AssignmentWriter::append_rows(const AssignedRows& rows) {
   table.append_columns(columns);
 }
 
-void AssignmentWriter::commit() { state_->table.commit(); }
+void AssignmentWriter::commit(const std::function<void()>& check_before_replacement) {
+  state_->table.commit(check_before_replacement);
+}
 
 }  // namespace coreset

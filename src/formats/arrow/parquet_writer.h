@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -78,7 +79,8 @@ class AssignmentWriter {
   ~AssignmentWriter();
 
   void append_rows(const AssignedRows& rows);
-  void commit();
+  // Calls `check_before_replacement`, if set, as late as possible. If it throws, `path` is unchanged.
+  void commit(const std::function<void()>& check_before_replacement = {});
 
  private:
   struct State;

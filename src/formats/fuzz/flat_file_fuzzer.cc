@@ -1,4 +1,4 @@
-// Feeds each input to the .npy and fvecs readers. They must return finite rows or throw Error.
+// Feeds each input to the readers of .npy and vector files. They must return finite rows or throw Error.
 #include <sys/mman.h>
 #include <unistd.h>
 
@@ -7,9 +7,9 @@
 #include <cstdlib>
 
 #include "base/error.h"
-#include "formats/fvecs_reader.h"
 #include "formats/npy.h"
 #include "formats/npy_reader.h"
+#include "formats/vector_files.h"
 
 namespace coreset {
 namespace {
@@ -30,7 +30,8 @@ void check_rows(RowReader& reader, std::size_t file_size_bytes) {
   if (!layout || row_count == 0) return;
   check_invariant(layout->row_count == row_count);
   const std::uint64_t last_row_offset = layout->offset_bytes + (row_count - 1) * layout->row_stride_bytes;
-  check_invariant(last_row_offset + reader.get_dimension() * sizeof(float) == file_size_bytes);
+  check_invariant(last_row_offset + reader.get_dimension() * get_value_size_bytes(layout->value_type) ==
+                  file_size_bytes);
 }
 
 template <typename Operation>
@@ -46,7 +47,8 @@ void read_file(const std::filesystem::path& path, std::size_t size_bytes) {
   for (const bool skip_invalid_rows : {false, true}) {
     const ReaderOptions options{.skip_invalid_rows = skip_invalid_rows};
     ignore_refusal([&] { check_rows(*open_npy_reader(path, options), size_bytes); });
-    ignore_refusal([&] { check_rows(*open_fvecs_reader(path, options), size_bytes); });
+    for (const char* extension : {".fvecs", ".bvecs", ".fbin", ".f16bin", ".u8bin", ".i8bin"})
+      ignore_refusal([&] { check_rows(*open_vector_file_reader(path, extension, options), size_bytes); });
   }
   ignore_refusal([&] { read_npy_matrix(path); });
   ignore_refusal([&] { read_npy_vector(path); });

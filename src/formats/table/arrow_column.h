@@ -72,6 +72,11 @@ class ArrowColumn {
     visitor(std::span<const double>(values));
   }
 
+  // Returns null unless the column holds plain float32 values.
+  [[nodiscard]] const float* find_float32_values() const {
+    return field_->dictionary == nullptr && field_->format[0] == 'f' ? get_buffer<float>(1) + offset_ : nullptr;
+  }
+
   // These require that the value is not null.
   [[nodiscard]] double get_number(std::size_t index) const;
   void format_id(std::size_t index, std::string& output) const;

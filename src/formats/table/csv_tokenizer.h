@@ -1,5 +1,5 @@
 // Divides CSV text into records. Arrow's parser is not used, since it merges lines after a malformed quote without an
-// error; journal/0280-csv-quoting.md has the cases.
+// error; journal 0280 has the cases.
 #pragma once
 
 #include <cstddef>

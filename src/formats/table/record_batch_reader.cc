@@ -1,5 +1,8 @@
 #include "formats/table/record_batch_reader.h"
 
+#include <array>
+#include <cstring>
+
 #include "base/file_descriptor.h"
 
 namespace coreset {
@@ -7,6 +10,37 @@ namespace {
 
 // The members of a Spark ML vector. A dense one has only its type and its values.
 enum SparkMember : std::uint8_t { kSparkType, kSparkSize, kSparkIndices, kSparkValues };
+
+// One cache line of a row.
+constexpr std::size_t kTransposedColumnCount = 16;
+
+void transpose_columns(const std::array<const float*, kTransposedColumnCount>& columns, MutableMatrixView rows,
+                       std::size_t first_coordinate) {
+  using Lanes = float __attribute__((vector_size(16)));
+  std::size_t row = 0;
+  for (; row + 4 <= rows.row_count; row += 4) {
+    // The hardware does not prefetch hundreds of streams, so each step requests part of the next batch.
+    for (std::size_t index = 0; index < 4; ++index)
+      __builtin_prefetch(columns[row % 16 + index] + rows.row_count + row, /*rw=*/0, /*locality=*/2);
+    for (std::size_t column = 0; column < columns.size(); column += 4) {
+      std::array<Lanes, 4> tile;
+      for (std::size_t index = 0; index < 4; ++index)
+        std::memcpy(&tile[index], columns[column + index] + row, sizeof(Lanes));
+      for (int step = 0; step < 2; ++step) {
+        tile = {__builtin_shufflevector(tile[0], tile[2], 0, 4, 1, 5),
+                __builtin_shufflevector(tile[0], tile[2], 2, 6, 3, 7),
+                __builtin_shufflevector(tile[1], tile[3], 0, 4, 1, 5),
+                __builtin_shufflevector(tile[1], tile[3], 2, 6, 3, 7)};
+      }
+      for (std::size_t index = 0; index < 4; ++index)
+        std::memcpy(&rows.get_row(row + index)[first_coordinate + column], &tile[index], sizeof(Lanes));
+    }
+  }
+  for (; row < rows.row_count; ++row) {
+    for (std::size_t column = 0; column < columns.size(); ++column)
+      rows.get_row(row)[first_coordinate + column] = columns[column][row];
+  }
+}
 
 bool is_sparse_vector(const ArrowColumn& vectors, std::size_t row) {
   const ArrowColumn types = vectors.get_struct_member(kSparkType);
@@ -129,7 +163,11 @@ void RecordBatchReader::find_dimension() {
     row_count += static_cast<std::uint64_t>(records.array.length);
   }
   if (row_count == 0) return;
-  if (best_length == 0) refuse_file("every list in column {:?} is null or empty", get_vector_column_name());
+  if (best_length == 0) {
+    const std::string reason = fmt::format("every list in column {:?} is null or empty", get_vector_column_name());
+    if (!get_options().skip_invalid_rows) refuse_file("{}", reason);
+    return skip_all_rows(row_count, reason);
+  }
   set_columns(best_length);
   if (is_tensor_permuted() && tensor_coordinates_.size() != best_length) {
     refuse_file("the tensors of column {:?} have {} values, expected {} as in their shape", get_vector_column_name(),
@@ -223,7 +261,24 @@ void RecordBatchReader::decode_scalars(const Records& records, std::size_t offse
       if (column.is_null(row)) reject_null(row, feature.coordinate);
     }
   }
-  visit_column_tiles(columns.size(), row_count, [&](std::size_t index, std::size_t row, std::size_t count) {
+  // Float32 columns need no rounding, so neighbors are transposed together.
+  std::vector<std::size_t> other_indexes;
+  for (std::size_t first = 0; first < columns.size();) {
+    std::array<const float*, kTransposedColumnCount> sources{};
+    std::size_t count = 0;
+    for (; count < std::min(sources.size(), columns.size() - first); ++count) {
+      sources[count] = columns[first + count].find_float32_values();
+      if (sources[count] == nullptr || features[first + count].coordinate != features[first].coordinate + count) break;
+    }
+    if (count < sources.size()) {
+      other_indexes.push_back(first++);
+      continue;
+    }
+    transpose_columns(sources, batch.rows.get_mutable_view(), features[first].coordinate);
+    first += count;
+  }
+  visit_column_tiles(other_indexes.size(), row_count, [&](std::size_t rank, std::size_t row, std::size_t count) {
+    const std::size_t index = other_indexes[rank];
     columns[index].visit_numbers(row, count, [&](auto values) {
       // The hardware does not prefetch hundreds of streams.
       __builtin_prefetch(values.data() + 2 * count);

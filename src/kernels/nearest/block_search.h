@@ -5,11 +5,13 @@
 #include <cmath>
 #include <functional>
 #include <limits>
+#include <optional>
 #include <span>
 #include <vector>
 
 #include "kernels/distance.h"
 #include "kernels/distance_lanes.h"
+#include "kernels/nearest/candidate_lists.h"
 #include "kernels/nearest/center_tables.h"
 #include "kernels/nearest/isolated_centers.h"
 #include "kernels/nearest/nearest_so_far.h"
@@ -54,25 +56,23 @@ inline float bound_center_norm(const CenterTables::Int8Table& table, float row_n
   return bound_norm(2 * row_norm + table.norms[LaneMinima::kCount - 1]);
 }
 
-// Searches one block of rows on one thread.
+// Searches blocks of rows on one thread, with one filter.
 class BlockSearch {
  public:
-  BlockSearch(const CenterTables& tables, const SearchRequest& request, const NearCentersSink& sink)
+  BlockSearch(const CenterTables& tables, const SearchRequest& request, const NearCentersSink& sink,
+              std::size_t tile_size)
       : tables_(tables),
         request_(request),
         sink_(sink),
         center_count_(tables.centers.get_count()),
         dimension_(request.rows.dimension),
-        decoded_(request.rows.make_buffer(kMaxTileSize)),
-        translated_(kTileRowCount, pad_to_multiple(dimension_, kChunkSize), 0),
-        codes_(kTileRowCount, dimension_, CodeRole::kRow, tables.int8 ? tables.int8->probable_margin : 0),
-        estimates_(kTileRowCount,
-                   (tables.int8 ? tables.int8->panels.get_output_size() : pad_to_multiple(center_count_, kPanelSize)) |
-                       LaneMinima::kCount),
-        listed_positions_(center_count_ + 2 * kPanelSize),
-        listed_estimates_(listed_positions_.size()),
-        listed_margins_(listed_positions_.size()),
-        close_indexes_(listed_positions_.size()) {}
+        tile_size_(tile_size),
+        decoded_(request.rows.make_buffer(std::max(tile_size, kTransposedRowCount))),
+        translated_(tile_size, pad_to_multiple(dimension_, kChunkSize), 0),
+        codes_(tile_size, dimension_, CodeRole::kRow, tables.int8 ? tables.int8->probable_margin : 0),
+        listed_estimates_(center_count_ + 2 * kPanelSize),
+        listed_margins_(listed_estimates_.size()),
+        close_indexes_(listed_estimates_.size()) {}
 
   // Each filter returns the rows that it passes on.
   RowList filter_by_neighbors(RowSpan rows, const NeighborLists& lists, float radius_factor) {
@@ -97,51 +97,76 @@ class BlockSearch {
     return remaining_rows;
   }
 
-  RowList filter_in_subspace(RowSpan rows, const CenterTables::SubspaceTable& table) {
-    Matrix buffer = table.subspace->make_buffer();
-    Int8Rows reduced(kTileRowCount, table.subspace->get_reduced_dimension(), CodeRole::kRow, 0);
-    BasicMatrix<ShortEstimate> bounds(kTileRowCount, pad_to_multiple(center_count_, kPanelSize) + kPanelSize / 2);
-    std::size_t finished_count = 0;
-    std::size_t failed_count = 0;
-    bool is_skipped = false;
-    std::size_t end = 0;
-    const auto estimate_tile = [&](Tile tile) {
+  // `panels` has the centers in `subspace`, or in all dimensions if that is null.
+  RowList filter_by_bounds(RowSpan rows, const Int8Panels& panels, const PrincipalSubspace* subspace) {
+    if (bounds_.get_row_count() == 0) {
+      bounds_ = {tile_size_, panels.get_short_output_size()};
+      if (subspace != nullptr) reduced_.emplace(tile_size_, subspace->get_reduced_dimension(), CodeRole::kRow, 0);
+    }
+    const Int8Rows& scanned = reduced_ ? *reduced_ : codes_;
+    RowList remaining_rows;
+    for (std::size_t first = 0; first < rows.size(); first += tile_size_) {
       // Where this filter fails for most rows, as on unclustered ones, it takes more time than it saves.
-      is_skipped = failed_count > finished_count + kTileRowCount / 2;
-      if (is_skipped) return;
+      if (2 * remaining_rows.size() > first + tile_size_ / 2) {
+        remaining_rows.append_range(rows.subspan(first));
+        break;
+      }
+      const Tile tile = rows.subspan(first, std::min(tile_size_, rows.size() - first));
+      load_rows(tile);
       quantize_rows(tile);
-      table.subspace->reduce_rows(translated_.get_view().slice_rows(0, tile.size()), buffer, reduced, 0);
-      end = start_scan(tile);
-      estimate_int8_costs(reduced, tile.size(), table.panels, {0, end}, bounds.get_mutable_view(), minima_);
+      if (subspace != nullptr)
+        subspace->reduce_rows(translated_.get_view().slice_rows(0, tile.size()), reduced_.value(), 0);
+      const std::size_t end = start_scan(tile);
+      estimate_int8_costs(scanned, tile.size(), panels, {0, end}, bounds_.get_mutable_view(), minima_);
       for (std::size_t slot = 0; slot < tile.size(); ++slot) {
-        const Estimates leading = estimate_listed(slot, list_lane_minima(slot));
+        const Estimates leading = estimate_lane_minima(slot);
         const LaneMinima minima = find_lane_minima(leading.values);
         leading_centers_[slot] = leading.get_center(minima.find_lowest_index());
         if (needs_second_center()) second_centers_[slot] = leading.get_center(minima.find_second_index());
         prefetch_values(tables_.centers.get_origins().get_row(leading_centers_[slot]));
       }
+      // The lowest bounds give a radius, and the centers whose bound is within it get estimates in all dimensions.
+      for (std::size_t slot = 0; slot < tile.size(); ++slot) {
+        NearestSoFar& nearest = nearest_[slot] = {};
+        evaluate_center(slot, leading_centers_[slot], nearest);
+        if (needs_second_center()) evaluate_center(slot, second_centers_[slot], nearest);
+        const float radius = get_radius(slot, nearest) + scanned.get_terms(slot).margin;
+        const std::size_t count =
+            list_close_estimates(bounds_.get_row(slot).first(end), panels, radius, close_indexes_.data());
+        if (count > end / kMinSelectivity) {
+          remaining_rows.push_back(tile[slot]);
+        } else {
+          const bool needs_minima = request_.needs_alternatives || count == 0;
+          candidates_.add_row(slot, needs_minima ? &lane_centers_[slot] : nullptr,
+                              std::span(close_indexes_).first(count));
+        }
+        if (first + slot + tile_size_ < rows.size()) request_.rows.prefetch_row(rows, first + slot + tile_size_);
+      }
+      finish_candidate_rows(tile);
+    }
+    return remaining_rows;
+  }
+
+  // Evaluates only the centers that rank first in the subspace, without proof that the others are farther.
+  void search_by_rank(RowSpan rows, const CenterTables::SubspaceTable& table) {
+    if (!reduced_) reduced_.emplace(tile_size_, table.subspace->get_reduced_dimension(), CodeRole::kRow, 0);
+    const auto estimate_tile = [&](Tile tile) {
+      quantize_rows(tile);
+      table.subspace->reduce_codes(codes_, tile.size(), reduced_.value());
+      rank_int8_costs(reduced_.value(), tile.size(), table.panels, {0, start_scan(tile)}, minima_);
     };
-    // The lowest bounds give a radius, and the centers whose bound is within it get estimates in all dimensions.
     const auto resolve_row = [&](std::uint32_t row, std::size_t slot) {
       NearestSoFar nearest;
-      evaluate_center(slot, leading_centers_[slot], nearest);
-      if (needs_second_center()) evaluate_center(slot, second_centers_[slot], nearest);
-      const float radius = get_radius(slot, nearest) + reduced.get_terms(slot).margin;
-      const std::size_t first = request_.needs_alternatives ? list_lane_minima(slot).size() : 0;
-      const std::size_t count =
-          list_close_estimates(bounds.get_row(slot).first(end), table.panels, radius, &listed_positions_[first]);
-      if (count > end / kMinSelectivity) return false;
-      search_listed_centers(row, slot, first + count, nearest);
+      const Estimates estimates = estimate_lane_minima(slot);
+      const LaneMinima minima = find_lane_minima(estimates.values);
+      finish_row(row, slot, estimates, list_close_centers(slot, estimates, minima, nearest), nearest);
       return true;
     };
-    return filter_tiles(rows, estimate_tile, [&](std::uint32_t row, std::size_t slot) {
-      const bool is_finished = !is_skipped && resolve_row(row, slot);
-      ++(is_finished ? finished_count : failed_count);
-      return is_finished;
-    });
+    filter_tiles(rows, estimate_tile, resolve_row, tile_size_);
   }
 
   RowList filter_in_int8(RowSpan rows, const CenterTables::Int8Table& table) {
+    allocate_estimates(table.panels.get_output_size());
     PositionRange range{};
     const auto estimate_tile = [&](Tile tile) {
       quantize_rows(tile);
@@ -161,7 +186,7 @@ class BlockSearch {
       finish_row(row, slot, estimates, std::span(close_indexes_).first(count), nearest);
       return true;
     };
-    return filter_tiles(rows, estimate_tile, resolve_row);
+    return filter_tiles(rows, estimate_tile, resolve_row, tile_size_);
   }
 
   // Finds no alternatives.
@@ -187,6 +212,7 @@ class BlockSearch {
 
   void search_in_float32(RowSpan rows) {
     const Float32Panels& panels = tables_.get_float32_panels();
+    allocate_estimates(pad_to_multiple(center_count_, kPanelSize));
     const auto estimate_tile = [&](Tile tile) {
       estimate_float32_costs(std::span(values_).first(tile.size()), panels, estimates_.get_mutable_view());
       for (std::size_t slot = 0; slot < tile.size(); ++slot)
@@ -196,19 +222,25 @@ class BlockSearch {
         return std::min<std::uint32_t>(minima_[slot].find_lowest_index(), center_count_ - 1);
       });
     };
-    filter_tiles(rows, estimate_tile, [&](std::uint32_t row, std::size_t slot) {
-      NearestSoFar nearest(leading_centers_[slot], leading_costs_[slot]);
-      const Estimates estimates{estimates_.get_row(slot).first(center_count_), tables_.float32_margins.data(), 0};
-      const std::size_t count = list_close_estimates(estimates.values, estimates.margins, get_radius(slot, nearest),
-                                                     alternative_bounds_[slot], close_indexes_.data());
-      finish_row(row, slot, estimates, std::span(close_indexes_).first(count), nearest);
-      return true;
-    });
+    filter_tiles(
+        rows, estimate_tile,
+        [&](std::uint32_t row, std::size_t slot) {
+          NearestSoFar nearest(leading_centers_[slot], leading_costs_[slot]);
+          const Estimates estimates{estimates_.get_row(slot).first(center_count_), tables_.float32_margins.data(), 0};
+          const std::size_t count = list_close_estimates(estimates.values, estimates.margins, get_radius(slot, nearest),
+                                                         alternative_bounds_[slot], close_indexes_.data());
+          finish_row(row, slot, estimates, std::span(close_indexes_).first(count), nearest);
+          return true;
+        },
+        kTileRowCount);
   }
 
  private:
   static constexpr float kInfiniteCost = std::numeric_limits<float>::infinity();
-  static constexpr std::size_t kMaxTileSize = std::max(kTileRowCount, kTransposedRowCount);
+
+  void allocate_estimates(std::size_t row_size) {
+    if (estimates_.get_row_count() == 0) estimates_ = Matrix(tile_size_, row_size | LaneMinima::kCount);
+  }
 
   void load_rows(Tile tile) {
     for (std::size_t slot = 0; slot < tile.size(); ++slot) {
@@ -237,7 +269,7 @@ class BlockSearch {
   // Calls estimate_tile(tile), then resolve_row(row, slot) for each of its rows, which returns whether it finished.
   template <typename EstimateTile, typename ResolveRow>
   RowList filter_tiles(RowSpan rows, const EstimateTile& estimate_tile, const ResolveRow& resolve_row,
-                       std::size_t tile_size = kTileRowCount) {
+                       std::size_t tile_size) {
     RowList remaining_rows;
     const RowView values = request_.rows;
     for (std::size_t first = 0; first < rows.size(); first += tile_size) {
@@ -287,10 +319,15 @@ class BlockSearch {
     return request_.needs_alternatives ? minima.bound_lowest_estimates() : 0;
   }
 
+  void reset_minima(Tile tile, const CenterTables::Int8Table& table) {
+    for (LaneMinima& minima : std::span(minima_).first(pad_to_multiple(tile.size(), kTileRowCount)))
+      minima.reset_keys(table.panels.scales.size());
+  }
+
   // Resets the minima of a quantized tile. Returns the position from which the norms are too high for all its rows.
   std::size_t start_scan(Tile tile) {
     const CenterTables::Int8Table& table = tables_.int8.value();
-    for (LaneMinima& minima : minima_) minima.reset_keys(table.panels.scales.size());
+    reset_minima(tile, table);
     float max_norm = 0;
     for (std::size_t slot = 0; slot < tile.size(); ++slot) {
       max_norm = std::max(max_norm, bound_center_norm(table, compute_row_norm(slot) + request_.tie_margin));
@@ -322,7 +359,7 @@ class BlockSearch {
       const Int8Terms& terms = codes_.get_terms(slot);
       max_norm = std::max(max_norm, std::sqrt(terms.squared_norm) + terms.margin + get_radius(slot, {}));
     }
-    for (LaneMinima& minima : minima_) minima.reset_keys(table.panels.scales.size());
+    reset_minima(tile, table);
     const PositionRange range{0, find_end_position(bound_norm(max_norm))};
     estimate_int8_costs(codes_, tile.size(), table.panels, range, estimates_.get_mutable_view(), minima_);
     return range;
@@ -404,21 +441,27 @@ class BlockSearch {
     sink_(row, result);
   }
 
-  std::span<const std::uint32_t> list_lane_minima(std::size_t slot) {
+  Estimates estimate_lane_minima(std::size_t slot) {
+    const CenterTables::Int8Table& table = tables_.int8.value();
+    auto& [positions, estimates, margins] = lane_centers_[slot];
     for (std::size_t lane = 0; lane < LaneMinima::kCount; ++lane)
-      listed_positions_[lane] = std::min<std::uint32_t>(minima_[slot].get_index(lane), center_count_ - 1);
-    return std::span(listed_positions_).first(LaneMinima::kCount);
+      positions[lane] = std::min<std::uint32_t>(minima_[slot].get_index(lane), center_count_ - 1);
+    estimate_listed_costs(codes_, slot, table.rows, positions, estimates.data(), margins.data());
+    return {estimates, margins.data(), codes_.get_terms(slot).margin, table.order.data(), positions.data()};
   }
 
-  void search_listed_centers(std::uint32_t row, std::size_t slot, std::size_t count, NearestSoFar& nearest) {
-    std::fill_n(&listed_positions_[count], 4, 0);
-    count = std::max<std::size_t>(count, 1);
-    Estimates estimates = estimate_listed(slot, std::span(listed_positions_).first(pad_to_multiple(count, 4)));
-    estimates.values = estimates.values.first(count);
-    std::fill_n(&listed_estimates_[count], LaneMinima::kCount, std::numeric_limits<float>::infinity());
-    const LaneMinima minima =
-        find_lane_minima(std::span(listed_estimates_).first(pad_to_multiple(count, LaneMinima::kCount)));
-    finish_row(row, slot, estimates, list_close_centers(slot, estimates, minima, nearest), nearest);
+  void finish_candidate_rows(Tile tile) {
+    const CenterTables::Int8Table& table = tables_.int8.value();
+    candidates_.estimate_costs(codes_, table.rows);
+    for (const CandidateLists::List& list : candidates_.get_lists()) {
+      const std::span<const float> values = candidates_.get_padded_estimates(list);
+      const Estimates estimates{values.first(list.count), candidates_.get_margins(list),
+                                codes_.get_terms(list.row).margin, table.order.data(), candidates_.get_positions(list)};
+      NearestSoFar& nearest = nearest_[list.row];
+      finish_row(tile[list.row], list.row, estimates,
+                 list_close_centers(list.row, estimates, find_lane_minima(values), nearest), nearest);
+    }
+    candidates_.clear();
   }
 
   const CenterTables& tables_;
@@ -426,20 +469,26 @@ class BlockSearch {
   const NearCentersSink& sink_;
   std::size_t center_count_;
   std::size_t dimension_;
+  std::size_t tile_size_;
   // These have one slot for each row of a tile.
   Matrix decoded_;
-  std::array<const float*, kMaxTileSize> values_{};
-  std::array<float, kMaxTileSize> max_costs_{};
+  std::array<const float*, kMaxTileRowCount> values_{};
+  std::array<float, kMaxTileRowCount> max_costs_{};
   Matrix translated_;
   Int8Rows codes_;
+  std::optional<Int8Rows> reduced_;
   Matrix estimates_;
-  std::array<LaneMinima, kTileRowCount> minima_{};
-  std::array<std::uint32_t, kTileRowCount> leading_centers_{};
-  std::array<std::uint32_t, kTileRowCount> second_centers_{};
-  std::array<float, kTileRowCount> leading_costs_{};
-  std::array<float, kTileRowCount> alternative_bounds_{};
+  BasicMatrix<ShortEstimate> bounds_;
+  CandidateLists candidates_;
+  // With two more, because list_close_estimates() reads whole panels.
+  std::array<CandidateLists::LeadingCenters, kMaxTileRowCount + 2> lane_centers_;
+  std::array<NearestSoFar, kMaxTileRowCount> nearest_;
+  std::array<LaneMinima, kMaxTileRowCount> minima_;
+  std::array<std::uint32_t, kMaxTileRowCount> leading_centers_{};
+  std::array<std::uint32_t, kMaxTileRowCount> second_centers_{};
+  std::array<float, kMaxTileRowCount> leading_costs_{};
+  std::array<float, kMaxTileRowCount> alternative_bounds_{};
   // These belong to one row.
-  Buffer<std::uint32_t> listed_positions_;
   Buffer<float> listed_estimates_;
   Buffer<float> listed_margins_;
   Buffer<std::uint32_t> close_indexes_;

@@ -28,7 +28,20 @@ enum class SearchAccuracy : std::uint8_t {
   kExact,  // Ties go to the lowest index.
   // The expected total cost is within 0.01% of the minimum, and a row that equals a center has cost 0.
   kApproximate,
+  // The expected total cost is within 0.3%, which a sample of each request's rows checks, but a row of ordinary cost
+  // may miss its center. Up to three times faster for k >= 2,560.
+  kRough,
+  // The same within 1%, since the loss of that search grows with k.
+  kCoarse,
+  // The same, in half as many dimensions if the sample allows. The alternatives are then much worse.
+  kCoarsest,
 };
+
+// The rough search adds about 0.05% to a solution's cost, which pays only where full searches take most of the time.
+inline SearchAccuracy choose_search_accuracy(std::size_t k, std::size_t dimension) {
+  constexpr std::size_t kMinRoughValueCount = std::size_t{1} << 23;
+  return k * dimension < kMinRoughValueCount ? SearchAccuracy::kApproximate : SearchAccuracy::kRough;
+}
 
 // Other centers near a row than its nearest, in ascending order of estimated distance, padded with kNoCenter.
 using Alternatives = std::array<std::uint32_t, 7>;
@@ -91,6 +104,12 @@ class CenterIndex {
 
  private:
   std::shared_ptr<const CenterTables> tables_;
+};
+
+// What `index` has found for each of some rows, with alternatives.
+struct SearchResult {
+  CenterIndex index;
+  Buffer<NearCenters> rows;
 };
 
 }  // namespace coreset

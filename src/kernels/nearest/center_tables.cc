@@ -25,13 +25,15 @@ constexpr std::size_t kMinPrunedCenterCount = 1536;
 constexpr std::size_t kMinReducibleCenterCount = 2560;
 // With fewer rows, so does reducing the centers, or finding their subspace.
 constexpr std::size_t kMinReducedRowCount = 8000;
-constexpr std::size_t kMinAnalyzedRowsPerColumn = 192;
+constexpr std::size_t kMinAnalyzedPairsPerColumn = 192 * kMinReducibleCenterCount;  // Of a row and a center.
+// A subspace saves a coarse search so much more time than a search that proves its result.
+constexpr std::size_t kCoarseSpeedup = 4;
 constexpr std::size_t kMinReducibleDimension = 128;
 constexpr std::size_t kMaxReducedDimension = 256;
 // A listed center takes about five times as long as a scanned one.
 constexpr std::size_t kCentersPerNeighbor = 12;
 constexpr std::size_t kMaxNeighborCount = 1024;
-constexpr std::size_t kBlockRowCount = 8 * kTileRowCount;
+constexpr std::size_t kBlockRowCount = kMaxTileRowCount;
 
 // The coordinate-wise median of a sample, which outliers cannot move.
 std::vector<float> choose_origin(MatrixView centers) {
@@ -51,12 +53,30 @@ std::vector<float> choose_origin(MatrixView centers) {
   return origin;
 }
 
-CenterTables::SubspaceTable reduce_centers(MatrixView translated, std::shared_ptr<const PrincipalSubspace> subspace) {
+// The centers in the order of their positions, minus the origin, and padded like the values of Int8Rows.
+class TranslatedCenters final : public RowDecoder {
+ public:
+  TranslatedCenters(const CenterSet& centers, std::span<const float> origin, std::span<const std::uint32_t> order)
+      : centers_(centers), origin_(origin), order_(order) {}
+
+  [[nodiscard]] RowView get_view() const { return {*this, order_.size(), pad_to_multiple(origin_.size(), kChunkSize)}; }
+
+  void decode_row(std::size_t index, std::span<float> output) const override {
+    centers_.subtract_origin(order_[index], origin_, output);
+    std::ranges::fill(output.subspan(origin_.size()), 0.0F);
+  }
+  void prefetch_row(std::size_t /*index*/, std::size_t /*later_index*/) const override {}
+
+ private:
+  const CenterSet& centers_;
+  std::span<const float> origin_;
+  std::span<const std::uint32_t> order_;
+};
+
+CenterTables::SubspaceTable reduce_centers(RowView translated, std::shared_ptr<const PrincipalSubspace> subspace) {
   Int8Rows reduced(translated.row_count, subspace->get_reduced_dimension(), CodeRole::kCenter, 0);
   run_parallel_blocks(translated.row_count, kBlockRowCount, [&](std::size_t begin, std::size_t end) {
-    Matrix buffer = subspace->make_buffer();
-    for (std::size_t first = begin; first < end; first += kTileRowCount)
-      subspace->reduce_rows(translated.slice_rows(first, std::min(kTileRowCount, end - first)), buffer, reduced, first);
+    subspace->reduce_rows(translated.gather_rows(std::views::iota(begin, end)), reduced, begin);
   });
   return {std::move(subspace), Int8Panels(reduced)};
 }
@@ -102,28 +122,30 @@ NeighborLists build_neighbor_lists(const CenterSet& centers, const CenterTables:
   const std::size_t k = centers.get_count();
   const std::size_t group_count = std::min(k / kCentersPerNeighbor, kMaxNeighborCount) / NeighborLists::kGroupSize;
   NeighborLists lists{{k, group_count * NeighborLists::kGroupSize}, {k, group_count}};
+  const std::size_t tile_size = int8.panels.get_tile_row_count();
   run_parallel_blocks(k, kBlockRowCount, [&](std::size_t begin, std::size_t end) {
-    Int8Rows rows(kTileRowCount, centers.get_dimension(), CodeRole::kRow, int8.probable_margin);
+    Int8Rows rows(tile_size, centers.get_dimension(), CodeRole::kRow, int8.probable_margin);
     std::vector<float> translated(pad_to_multiple(centers.get_dimension(), kChunkSize));
-    Matrix estimates(kTileRowCount, int8.panels.get_output_size());
-    std::array<LaneMinima, kTileRowCount> minima{};
-    for (std::size_t first = begin; first < end; first += kTileRowCount) {
-      const std::size_t row_count = std::min(kTileRowCount, end - first);
+    BasicMatrix<ShortEstimate> estimates(tile_size, int8.panels.get_short_output_size());
+    std::vector<LaneMinima> minima(tile_size);
+    Buffer<float> distances(pad_to_multiple(k, kLaneCount));
+    for (std::size_t first = begin; first < end; first += tile_size) {
+      const std::size_t row_count = std::min(tile_size, end - first);
       for (std::size_t row = 0; row < row_count; ++row) {
         centers.subtract_origin(first + row, int8.origin, translated);
         rows.quantize_row(row, translated);
       }
       estimate_int8_costs(rows, row_count, int8.panels, {0, k}, estimates.get_mutable_view(), minima);
       for (std::size_t row = 0; row < row_count; ++row) {
-        const std::span<float> distances = estimates.get_row(row).first(k);
         const __m256 zeros = _mm256_setzero_ps();
         for (std::size_t index = 0; index < k; index += kLaneCount) {
+          const __m128i halves = _mm_load_si128(reinterpret_cast<const __m128i*>(&estimates.get_row(row)[index]));
+          const __m256 costs = _mm256_castsi256_ps(_mm256_slli_epi32(_mm256_cvtepu16_epi32(halves), 16));
           const __m256 margins = _mm256_load_ps(&int8.panels.margins[index]) + rows.get_terms(row).margin;
-          const __m256 roots = _mm256_sqrt_ps(
-              _mm256_max_ps(_mm256_load_ps(&distances[index]) + rows.get_terms(row).squared_norm, zeros));
-          _mm256_store_ps(&distances[index], _mm256_max_ps(roots - margins, zeros));
+          _mm256_store_ps(&distances[index],
+                          _mm256_max_ps(_mm256_sqrt_ps(_mm256_max_ps(costs, zeros)) - margins, zeros));
         }
-        store_neighbors(distances, first + row, lists);
+        store_neighbors(std::span(distances).first(k), first + row, lists);
       }
     }
   });
@@ -161,33 +183,42 @@ CenterTables::CenterTables(CenterSet center_set, SearchAccuracy search_accuracy,
   std::vector<std::uint32_t> order(k);
   std::ranges::iota(order, 0U);
   std::ranges::sort(std::views::zip(norms, order));
-  Matrix translated(k, pad_to_multiple(dimension, kChunkSize));
-  run_parallel_blocks(k, kBlockRowCount, [&](std::size_t begin, std::size_t end) {
-    for (std::size_t center = begin; center < end; ++center) {
-      centers.subtract_origin(order[center], origin, translated.get_row(center));
-      std::ranges::fill(translated.get_row(center).subspan(dimension), 0.0F);
-    }
-  });
+  // The vectors keep their addresses when they move into `int8`.
+  const TranslatedCenters translated_centers(centers, origin, order);
+  const RowView translated = translated_centers.get_view();
   const float probable_margin = accuracy == SearchAccuracy::kExact ? 0 : measure_probable_margin(translated);
   Int8Rows rows(k, dimension, CodeRole::kCenter, probable_margin);
   run_parallel_blocks(k, kBlockRowCount, [&](std::size_t begin, std::size_t end) {
-    for (std::size_t center = begin; center < end; ++center) rows.quantize_row(center, translated.get_row(center));
+    Matrix buffer = translated.make_buffer();
+    for (std::size_t center = begin; center < end; ++center)
+      rows.quantize_row(center, translated.read_row(center, buffer));
   });
   Int8Panels panels(rows);
   int8.emplace(std::move(origin), probable_margin, std::move(order), std::move(norms), std::move(rows),
                std::move(panels));
   const bool has_subspace = similar_tables != nullptr && similar_tables->reduced;
+  const std::size_t min_pair_count =
+      kMinAnalyzedPairsPerColumn * dimension / (accuracy >= SearchAccuracy::kCoarse ? kCoarseSpeedup : 1);
   if (k < kMinReducibleCenterCount || dimension < kMinReducibleDimension ||
-      row_count < (has_subspace ? kMinReducedRowCount : kMinAnalyzedRowsPerColumn * dimension))
+      row_count < std::max(kMinReducedRowCount, has_subspace ? 0 : min_pair_count / k))
     return;
 
   // The approximate search also ranks the alternatives in the subspace, which needs more dimensions.
   const std::size_t reduced_dimension =
       std::min(kMaxReducedDimension,
                accuracy == SearchAccuracy::kExact ? pad_to_multiple(5 * dimension / 16, 16) : 3 * dimension / 128 * 16);
-  reduced =
-      reduce_centers(translated, has_subspace ? similar_tables->reduced->subspace
-                                              : std::make_shared<PrincipalSubspace>(translated, reduced_dimension));
+  using enum PrincipalSubspace::Remainder;
+  const auto build_table = [&](std::optional<SubspaceTable> CenterTables::* table, std::size_t table_dimension,
+                               PrincipalSubspace::Remainder remainder) {
+    this->*table =
+        reduce_centers(translated, has_subspace && similar_tables->*table
+                                       ? (similar_tables->*table)->subspace
+                                       : std::make_shared<PrincipalSubspace>(translated, table_dimension, remainder));
+  };
+  run_parallel(accuracy == SearchAccuracy::kCoarsest ? 2 : 1, [&](std::size_t task) {
+    if (task == 0) build_table(&CenterTables::reduced, reduced_dimension, kIncluded);
+    if (task == 1) build_table(&CenterTables::coarse, pad_to_multiple(reduced_dimension / 2, 16), kOmitted);
+  });
 }
 
 bool CenterTables::has_neighbor_lists() const { return int8 && centers.get_count() >= kMinPrunedCenterCount; }

@@ -59,6 +59,8 @@ class CenterTables {
   // These are absent where their filter would not save time.
   std::optional<Int8Table> int8;
   std::optional<SubspaceTable> reduced;
+  // Has half the dimensions of `reduced`, and serves only the search by rank of SearchAccuracy::kCoarsest.
+  std::optional<SubspaceTable> coarse;
 
  private:
   mutable Guarded<std::optional<NeighborLists>> neighbor_lists_;

@@ -9,6 +9,7 @@
 
 #include "base/parallel.h"
 #include "kernels/instruction_set.h"
+#include "kernels/nearest/amx_tiles.h"
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "kernels/nearest/cost_estimates.cc"
@@ -123,6 +124,8 @@ HWY_INLINE void lower_minima(IntegerVector keys, std::size_t first, LaneMinima& 
 constexpr std::size_t kKeyVectorCount = LaneMinima::kCount / kLanes;
 using BlockScores = FloatVector[kBlockVectorCount];
 
+struct NoEstimate {};
+
 struct RowTerms {
   float factor;
   float squared_norm;
@@ -151,18 +154,22 @@ HWY_INLINE void store_scores(const BlockScores& scores, const RowTerms& terms, s
   }
 }
 
+// Stores nothing but the minima if Estimate is NoEstimate.
+template <typename Estimate>
 HWY_INLINE void store_short_estimates(const BlockScores& scores, const RowTerms terms, std::size_t first_center,
-                                      ShortEstimate* output, const float* remainders, IntegerVector index_mask,
+                                      Estimate* output, const float* remainders, IntegerVector index_mask,
                                       LaneMinima& minima) {
-  FloatVector previous = hn::Zero(kFloats);
+  [[maybe_unused]] FloatVector previous = hn::Zero(kFloats);
   IntegerVector lowest_keys[kKeyVectorCount];
 #pragma GCC unroll 8
   for (std::size_t vector = 0; vector < kBlockVectorCount; ++vector) {
     const std::size_t first = first_center + vector * kLanes;
     const FloatVector estimates = hn::Add(scores[vector], hn::Set(kFloats, terms.squared_norm));
-    if (vector % 2 == 1) {
-      hn::Store(hn::ConcatOdd(kShorts, hn::BitCast(kShorts, estimates), hn::BitCast(kShorts, previous)), kShorts,
-                output + first - kLanes);
+    if constexpr (std::is_same_v<Estimate, ShortEstimate>) {
+      if (vector % 2 == 1) {
+        hn::Store(hn::ConcatOdd(kShorts, hn::BitCast(kShorts, estimates), hn::BitCast(kShorts, previous)), kShorts,
+                  output + first - kLanes);
+      }
     }
     previous = estimates;
     const IntegerVector keys =
@@ -176,51 +183,146 @@ HWY_INLINE void store_short_estimates(const BlockScores& scores, const RowTerms 
     lower_minima(lowest_keys[vector], vector * kLanes, minima);
 }
 
+// Turns the products of a tile's rows into estimates and minima.
 template <typename Estimate>
-HWY_INLINE void estimate_int8_block(const BlockCodes& row_codes, const RowTerms* terms, const Int8Panels& panels,
-                                    std::size_t first_center, Estimate* output, std::size_t output_stride,
-                                    LaneMinima* minima) {
-  BlockSums sums;
-  multiply_block(row_codes, panels, first_center, sums);
-  const float* scales = &panels.scales[first_center];
-  const float* squared_norms = &panels.squared_norms[first_center];
-  [[maybe_unused]] const float* remainders = panels.remainders.data();
-  [[maybe_unused]] const std::size_t first_group =
-      panels.scales.size() + first_center / kPanelSize * LaneMinima::kCount;
-  const IntegerVector index_mask = hn::Set(kIntegers, minima->index_mask);
-#pragma GCC unroll 8
-  for (std::size_t row = 0; row < kBlockRowCount; ++row, output += output_stride) {
+class EstimateWriter {
+ public:
+  HWY_INLINE EstimateWriter(const RowTerms* terms, std::size_t row_count, const Int8Panels& panels,
+                            BasicMatrixView<Estimate> output, LaneMinima* minima)
+      : terms_(terms),
+        scales_(panels.scales.data()),
+        squared_norms_(panels.squared_norms.data()),
+        remainders_(panels.remainders.data()),
+        center_count_(panels.scales.size()),
+        codes_(panels.codes.data()),
+        column_count_(panels.column_count),
+        prefetch_size_bytes_(panels.is_large() ? pad_to_multiple(kBlockCenterCount * column_count_ / row_count + 1, 64)
+                                               : 0),
+        output_(output),
+        minima_(minima),
+        index_mask_(minima->index_mask) {}
+
+  // `sums` has the products with kBlockCenterCount centers.
+  HWY_INLINE void write_row(std::size_t row, std::size_t first_center,
+                            const IntegerVector (&sums)[kBlockVectorCount]) const {
     BlockScores scores;
 #pragma GCC unroll 8
     for (std::size_t vector = 0; vector < kBlockVectorCount; ++vector) {
-      const std::size_t lane = vector * kLanes;
-      const FloatVector products = hn::Mul(hn::ConvertTo(kFloats, sums[row][vector]), hn::Load(kFloats, scales + lane));
+      const std::size_t center = first_center + vector * kLanes;
+      const FloatVector products = hn::Mul(hn::ConvertTo(kFloats, sums[vector]), hn::Load(kFloats, scales_ + center));
       scores[vector] =
-          hn::MulAdd(products, hn::Set(kFloats, terms[row].factor), hn::Load(kFloats, squared_norms + lane));
+          hn::MulAdd(products, hn::Set(kFloats, terms_[row].factor), hn::Load(kFloats, squared_norms_ + center));
     }
+    Estimate* output = output_.get_row(row).data();
+    const IntegerVector index_mask = hn::Set(kIntegers, index_mask_);
     if constexpr (std::is_same_v<Estimate, float>) {
-      store_scores(scores, terms[row], first_center, output, first_group, index_mask, minima[row]);
+      store_scores(scores, terms_[row], first_center, output,
+                   center_count_ + first_center / kPanelSize * LaneMinima::kCount, index_mask, minima_[row]);
     } else {
-      store_short_estimates(scores, terms[row], first_center, output, remainders, index_mask, minima[row]);
+      store_short_estimates(scores, terms_[row], first_center, output, remainders_, index_mask, minima_[row]);
+    }
+  }
+
+  // Fetches the row's share of the next panel's codes, and its output for that panel, into the L2 cache.
+  HWY_INLINE void prefetch_row(std::size_t row, std::size_t first_center) const {
+    const std::size_t center = first_center + kPanelSize;
+    if (prefetch_size_bytes_ == 0 || center + 2 * kPanelSize > center_count_) return;
+    const std::uint8_t* codes = codes_ + center * column_count_ + row * prefetch_size_bytes_;
+    for (std::size_t offset = 0; offset < prefetch_size_bytes_; offset += 64) __builtin_prefetch(codes + offset, 0, 2);
+    if (std::is_same_v<Estimate, NoEstimate>) return;
+    for (std::size_t offset = 0; offset < kBlockCenterCount; offset += 64 / sizeof(Estimate))
+      __builtin_prefetch(&output_.get_row(row)[center + offset], 0, 2);
+  }
+
+ private:
+  const RowTerms* terms_;
+  const float* scales_;
+  const float* squared_norms_;
+  const float* remainders_;
+  std::size_t center_count_;
+  const std::uint8_t* codes_;
+  std::size_t column_count_;
+  std::size_t prefetch_size_bytes_;
+  BasicMatrixView<Estimate> output_;
+  LaneMinima* minima_;
+  std::int32_t index_mask_;
+};
+
+template <typename Estimate>
+HWY_INLINE void estimate_with_vectors(const Int8Rows& rows, std::size_t row_count, const Int8Panels& panels,
+                                      PositionRange range, const EstimateWriter<Estimate> writer) {
+  const bool is_large = panels.is_large();
+  BlockCodes row_codes[kMaxTileRowCount / kBlockRowCount];
+  for (std::size_t row = 0; row < pad_to_multiple(row_count, kBlockRowCount); ++row)
+    row_codes[row / kBlockRowCount][row % kBlockRowCount] = rows.get_codes(row).data();
+  for (std::size_t center = range.begin; center < pad_to_multiple(range.end, kPanelSize); center += kBlockCenterCount) {
+    for (std::size_t block = 0, first = 0; first < row_count; ++block, first += kBlockRowCount) {
+      for (std::size_t row = first; is_large && row < std::min(first + kBlockRowCount, row_count); ++row)
+        writer.prefetch_row(row, center);
+      BlockSums sums;
+      multiply_block(row_codes[block], panels, center, sums);
+#pragma GCC unroll 8
+      for (std::size_t row = 0; row < kBlockRowCount; ++row) writer.write_row(first + row, center, sums[row]);
     }
   }
 }
 
+#if HWY_TARGET <= HWY_AVX3_DL
+// The last columns may be those of the next panel, and are multiplied by the zeros that pad the rows.
+template <typename Estimate>
+HWY_INLINE void estimate_with_amx(const Int8Rows& rows, std::size_t row_count, const Int8Panels& panels,
+                                  PositionRange range, const EstimateWriter<Estimate> writer) {
+  const std::size_t block_size =
+      rows.get_row_count() % AmxTiles::kMaxRowCount == 0 ? AmxTiles::kMaxRowCount : kTileRowCount;
+  HWY_ALIGN std::int32_t products[AmxTiles::kMaxRowCount][kPanelSize];
+  const std::size_t column_count = panels.column_count;
+  const std::size_t step_count = 2 * pad_to_multiple(column_count, AmxTiles::kColumnCount) / AmxTiles::kColumnCount;
+  const std::size_t step_row_count = (block_size + step_count - 1) / step_count;
+  const AmxTiles tiles(block_size);
+  for (std::size_t center = range.begin; center < range.end; center += kPanelSize) {
+    for (std::size_t first = 0; first < row_count; first += block_size) {
+      const std::size_t end_row = std::min(first + block_size, row_count);
+      const std::span<const std::uint8_t> row_codes = rows.get_codes(first);
+      std::size_t prefetched_row = first;
+      for (std::size_t lane = 0; lane < kPanelSize; lane += kPanelSize / 2) {
+        const std::uint8_t* center_codes = &panels.codes[center * column_count + 4 * lane];
+        AmxTiles::reset_sums();
+        for (std::size_t column = 0; column < column_count; column += AmxTiles::kColumnCount) {
+          tiles.add_products(&row_codes[column], row_codes.size(), center_codes + column * kPanelSize, 4 * kPanelSize);
+          for (const std::size_t end = std::min(prefetched_row + step_row_count, end_row); prefetched_row < end;)
+            writer.prefetch_row(prefetched_row++, center);
+        }
+        tiles.store_sums(&products[0][lane], kPanelSize);
+      }
+      const std::int32_t* initial_sums = &panels.initial_sums[center];
+      for (std::size_t row = first; row < end_row; ++row) {
+        IntegerVector sums[kBlockVectorCount];
+#pragma GCC unroll 8
+        for (std::size_t vector = 0; vector < kBlockVectorCount; ++vector) {
+          sums[vector] = hn::Add(hn::Load(kIntegers, &products[row - first][vector * kLanes]),
+                                 hn::Load(kIntegers, initial_sums + vector * kLanes));
+        }
+        writer.write_row(row, center, sums);
+      }
+    }
+  }
+}
+#endif
+
 template <typename Estimate>
 HWY_INLINE void estimate_int8_blocks(const Int8Rows& rows, std::size_t row_count, const Int8Panels& panels,
                                      PositionRange range, BasicMatrixView<Estimate> output, LaneMinima* minima) {
-  std::array<RowTerms, kTileRowCount> terms;
-  BlockCodes row_codes[kTileRowCount / kBlockRowCount];
-  for (std::size_t row = 0; row < kTileRowCount; ++row) {
+  std::array<RowTerms, kMaxTileRowCount> terms;
+  for (std::size_t row = 0; row < pad_to_multiple(row_count, kBlockRowCount); ++row)
     terms[row] = {-2 * rows.get_terms(row).scale, rows.get_terms(row).squared_norm, rows.get_remainders()[row]};
-    row_codes[row / kBlockRowCount][row % kBlockRowCount] = rows.get_codes(row).data();
+  const EstimateWriter writer(terms.data(), row_count, panels, output, minima);
+#if HWY_TARGET <= HWY_AVX3_DL
+  if (is_amx_enabled() && panels.column_count >= kMinAmxColumnCount) {
+    estimate_with_amx(rows, row_count, panels, range, writer);
+    return;
   }
-  for (std::size_t center = range.begin; center < pad_to_multiple(range.end, kPanelSize); center += kBlockCenterCount) {
-    for (std::size_t block = 0, row = 0; row < row_count; ++block, row += kBlockRowCount) {
-      estimate_int8_block(row_codes[block], &terms[row], panels, center, output.get_row(row).data(), output.dimension,
-                          minima + row);
-    }
-  }
+#endif
+  estimate_with_vectors(rows, row_count, panels, range, writer);
 }
 
 void estimate_int8_tile(const Int8Rows& rows, std::size_t row_count, const Int8Panels& panels, PositionRange range,
@@ -233,69 +335,9 @@ void estimate_short_tile(const Int8Rows& rows, std::size_t row_count, const Int8
   estimate_int8_blocks(rows, row_count, panels, range, output, minima);
 }
 
-template <bool kIsDistance, std::size_t kVectorCount>
-HWY_INLINE void compute_float32_block(const float* const (&rows)[kBlockRowCount], const float* panel_values,
-                                      std::size_t dimension, float* output, std::size_t output_stride) {
-  FloatVector sums[kBlockRowCount][kVectorCount];
-#pragma GCC unroll 8
-  for (auto& row_sums : sums) {
-#pragma GCC unroll 8
-    for (FloatVector& sum : row_sums) sum = hn::Zero(kFloats);
-  }
-  std::size_t column = 0;
-  do {
-    FloatVector vectors[kVectorCount];
-#pragma GCC unroll 8
-    for (std::size_t vector = 0; vector < kVectorCount; ++vector)
-      vectors[vector] = hn::Load(kFloats, panel_values + column * Float32Panels::kSize + vector * kLanes);
-#pragma GCC unroll 8
-    for (std::size_t row = 0; row < kBlockRowCount; ++row) {
-      const FloatVector value = hn::Set(kFloats, rows[row][column]);
-#pragma GCC unroll 8
-      for (std::size_t vector = 0; vector < kVectorCount; ++vector) {
-        const FloatVector difference = hn::Sub(value, vectors[vector]);
-        sums[row][vector] = kIsDistance ? hn::MulAdd(difference, difference, sums[row][vector])
-                                        : hn::MulAdd(value, vectors[vector], sums[row][vector]);
-      }
-    }
-  } while (++column < dimension);
-#pragma GCC unroll 8
-  for (std::size_t row = 0; row < kBlockRowCount; ++row) {
-#pragma GCC unroll 8
-    for (std::size_t vector = 0; vector < kVectorCount; ++vector)
-      hn::StoreU(sums[row][vector], kFloats, output + row * output_stride + vector * kLanes);
-  }
-}
-
-template <bool kIsDistance>
-HWY_INLINE void compute_float32_tile(std::span<const float* const> rows, const Float32Panels& panels,
-                                     MutableMatrixView output) {
-  for (std::size_t first = 0; first < panels.vector_count; first += 2 * kLanes) {
-    const std::size_t lane = first % Float32Panels::kSize;
-    const float* panel_values = &panels.values[(first - lane) * panels.dimension + lane];
-    for (std::size_t first_row = 0; first_row < rows.size(); first_row += kBlockRowCount) {
-      const float* block_rows[kBlockRowCount];
-#pragma GCC unroll 8
-      for (std::size_t row = 0; row < kBlockRowCount; ++row)
-        block_rows[row] = rows[std::min(first_row + row, rows.size() - 1)];
-      float* block_output = &output.get_row(first_row)[first];
-      if (first + kLanes < pad_to_multiple(panels.vector_count, LaneMinima::kCount)) {
-        compute_float32_block<kIsDistance, 2>(block_rows, panel_values, panels.dimension, block_output,
-                                              output.dimension);
-      } else {
-        compute_float32_block<kIsDistance, 1>(block_rows, panel_values, panels.dimension, block_output,
-                                              output.dimension);
-      }
-    }
-  }
-}
-
-void estimate_float32_tile(std::span<const float* const> rows, const Float32Panels& panels, MutableMatrixView output) {
-  compute_float32_tile<true>(rows, panels, output);
-}
-
-void multiply_tile(std::span<const float* const> rows, const Float32Panels& panels, MutableMatrixView output) {
-  compute_float32_tile<false>(rows, panels, output);
+void rank_tile(const Int8Rows& rows, std::size_t row_count, const Int8Panels& panels, PositionRange range,
+               LaneMinima* minima) {
+  estimate_int8_blocks(rows, row_count, panels, range, BasicMatrixView<NoEstimate>(), minima);
 }
 
 // Returns the sum of each vector's lanes.
@@ -373,11 +415,10 @@ namespace coreset {
 namespace {
 
 HWY_EXPORT(estimate_int8_tile);
-HWY_EXPORT(estimate_float32_tile);
-HWY_EXPORT(multiply_tile);
 HWY_EXPORT(estimate_listed_centers);
 HWY_EXPORT(find_minima);
 HWY_EXPORT(estimate_short_tile);
+HWY_EXPORT(rank_tile);
 
 void store_initial_chunk_sums(const std::uint8_t* chunk, std::int16_t* initial_sums) {
   const __m256i pairs = _mm256_maddubs_epi16(_mm256_set1_epi8(static_cast<char>(kRowCodeOffset)),
@@ -399,7 +440,7 @@ Int8Panels::Int8Panels(const Int8Rows& centers)
       remainders(scales.size(), 0),
       group_margins(scales.size() / kEstimateGroupSize + kPanelSize, 0),
       panel_margins(scales.size() / kPanelSize + kPanelSize, 0),
-      codes(scales.size() * column_count, 0) {
+      codes(scales.size() * column_count + AmxTiles::kColumnCount * kPanelSize, 0) {
   const std::size_t chunk_count = pad_to_multiple(column_count, kChunkSize) / kChunkSize;
   initial_chunk_sums.assign(2 * scales.size() * chunk_count, 0);
   run_parallel_blocks(centers.get_row_count(), 4 * kPanelSize, [&](std::size_t begin, std::size_t end) {
@@ -426,35 +467,19 @@ Int8Panels::Int8Panels(const Int8Rows& centers)
   });
 }
 
-Float32Panels::Float32Panels(MatrixView vectors, float padding)
-    : vector_count(vectors.row_count),
-      dimension(vectors.dimension),
-      values(pad_to_multiple(vectors.row_count, kSize) * vectors.dimension) {
-  run_parallel_blocks(pad_to_multiple(vector_count, kSize), 8 * kSize, [&](std::size_t begin, std::size_t end) {
-    for (std::size_t index = begin; index < end; ++index) {
-      float* destination = &values[(index - index % kSize) * dimension + index % kSize];
-      for (std::size_t column = 0; column < dimension; ++column)
-        destination[column * kSize] = index < vector_count ? vectors.get_row(index)[column] : padding;
-    }
-  });
-}
-
 void estimate_int8_costs(const Int8Rows& rows, std::size_t row_count, const Int8Panels& panels, PositionRange range,
-                         MutableMatrixView output, std::span<LaneMinima, kTileRowCount> minima) {
+                         MutableMatrixView output, std::span<LaneMinima> minima) {
   HWY_DYNAMIC_DISPATCH(estimate_int8_tile)(rows, row_count, panels, range, output, minima.data());
 }
 
 void estimate_int8_costs(const Int8Rows& rows, std::size_t row_count, const Int8Panels& panels, PositionRange range,
-                         BasicMatrixView<ShortEstimate> output, std::span<LaneMinima, kTileRowCount> minima) {
+                         BasicMatrixView<ShortEstimate> output, std::span<LaneMinima> minima) {
   HWY_DYNAMIC_DISPATCH(estimate_short_tile)(rows, row_count, panels, range, output, minima.data());
 }
 
-void estimate_float32_costs(std::span<const float* const> rows, const Float32Panels& panels, MutableMatrixView output) {
-  HWY_DYNAMIC_DISPATCH(estimate_float32_tile)(rows, panels, output);
-}
-
-void multiply_rows(std::span<const float* const> rows, const Float32Panels& panels, MutableMatrixView output) {
-  HWY_DYNAMIC_DISPATCH(multiply_tile)(rows, panels, output);
+void rank_int8_costs(const Int8Rows& rows, std::size_t row_count, const Int8Panels& panels, PositionRange range,
+                     std::span<LaneMinima> minima) {
+  HWY_DYNAMIC_DISPATCH(rank_tile)(rows, row_count, panels, range, minima.data());
 }
 
 void estimate_listed_costs(const Int8Rows& rows, std::size_t row, const Int8Rows& centers,

@@ -17,8 +17,9 @@ namespace coreset {
 
 // The centers of one pass over a row's codes. Arrays of estimates and margins are padded to a multiple of this.
 inline constexpr std::size_t kPanelSize = 64;
-// The most rows of one kernel call: their estimates for 5,000 centers fit the L2 cache beside the panels.
+// The most rows of one call of a float32 kernel.
 inline constexpr std::size_t kTileRowCount = 24;
+inline constexpr std::size_t kMaxTileRowCount = 8 * kTileRowCount;
 
 // The upper half of a float32 estimate, which is a lower bound on it or negative.
 using ShortEstimate = std::int16_t;
@@ -65,6 +66,13 @@ struct Int8Panels {
   // Returns the row size of a float32 output of estimate_int8_costs().
   [[nodiscard]] std::size_t get_output_size() const { return scales.size() + group_margins.size(); }
 
+  // The same for short estimates. The odd number of cache lines spreads the rows over a cache's sets.
+  [[nodiscard]] std::size_t get_short_output_size() const { return scales.size() + kPanelSize / 2; }
+  // Returns whether the codes exceed an L2 cache, so that every tile of rows reads them from farther away.
+  [[nodiscard]] bool is_large() const { return codes.size() > std::size_t{2} << 20; }
+  // The estimates of a small table fit the L2 cache beside it. For a large one, more rows share the cost of reading it.
+  [[nodiscard]] std::size_t get_tile_row_count() const { return is_large() ? kMaxTileRowCount : kTileRowCount; }
+
   std::size_t column_count;  // A multiple of 4.
   // The centers' Int8Terms. The missing centers of the last panel are infinitely far.
   Buffer<float> scales;
@@ -75,7 +83,7 @@ struct Int8Panels {
   // The highest margin of each group and of each panel, and kPanelSize values of padding.
   Buffer<float> group_margins;
   Buffer<float> panel_margins;
-  Buffer<std::uint8_t> codes;               // Indexed by [panel][column / 4][center][column % 4].
+  Buffer<std::uint8_t> codes;               // Indexed by [panel][column / 4][center][column % 4]. Padded for AMX.
   Buffer<std::int16_t> initial_chunk_sums;  // Indexed by [panel][chunk][center][half], modulo 2^16.
 };
 
@@ -91,17 +99,21 @@ struct Float32Panels {
   Buffer<float> values;  // Indexed by [panel][column][vector].
 };
 
-// In these four, `output` has kTileRowCount rows of a padded size, and those beyond the input's are unspecified.
+// In these, the rows of `output` have a padded size. It has a multiple of kTileRowCount, like the Int8Rows and the
+// minima, and those beyond the input's are unspecified.
 
-// Computes the estimates of Int8Terms for the first `row_count` of the kTileRowCount `rows` and the positions in
+// Computes the estimates of Int8Terms for the first `row_count` `rows`, at most kMaxTileRowCount, and the positions in
 // `range`, and adds them to `minima`. A row of `output` has the padded scores, which are the estimates minus the
 // row's squared_norm, and then the lowest estimate of each group. The index of a minimum is the first of its group.
 void estimate_int8_costs(const Int8Rows& rows, std::size_t row_count, const Int8Panels& panels, PositionRange range,
-                         MutableMatrixView output, std::span<LaneMinima, kTileRowCount> minima);
+                         MutableMatrixView output, std::span<LaneMinima> minima);
 // The same for reduced vectors, with half the cache footprint. The estimates take a row's and a center's remainders as
 // parallel. The minima take their cosine as 1/2, which predicts the nearest center far better.
 void estimate_int8_costs(const Int8Rows& rows, std::size_t row_count, const Int8Panels& panels, PositionRange range,
-                         BasicMatrixView<ShortEstimate> output, std::span<LaneMinima, kTileRowCount> minima);
+                         BasicMatrixView<ShortEstimate> output, std::span<LaneMinima> minima);
+// Computes only those minima.
+void rank_int8_costs(const Int8Rows& rows, std::size_t row_count, const Int8Panels& panels, PositionRange range,
+                     std::span<LaneMinima> minima);
 // Computes squared distances from differences. Eight times slower.
 void estimate_float32_costs(std::span<const float* const> rows, const Float32Panels& panels, MutableMatrixView output);
 // Computes dot products.

@@ -66,14 +66,16 @@ float compute_scale(std::span<const float> values, const CodeRange& range) {
 
 // Repeated columns have equal rounding errors, which add up along the differences between vectors, so the standard
 // deviation along those is measured on a sample.
-float measure_probable_margin(MatrixView vectors) {
+float measure_probable_margin(RowView vectors) {
   constexpr std::size_t kPairCount = 32;
   constexpr double kUniformVariance = 1.0 / 12;
   double variance = 0;
+  Matrix buffer = vectors.make_buffer(2);
   std::vector<double> point(vectors.dimension);
   for (std::size_t pair = 0; pair < kPairCount; ++pair) {
-    const std::span<const float> first = vectors.get_row(pair * vectors.row_count / (2 * kPairCount));
-    const std::span<const float> second = vectors.get_row((pair + kPairCount) * vectors.row_count / (2 * kPairCount));
+    const std::span<const float> first = vectors.read_row(pair * vectors.row_count / (2 * kPairCount), buffer, 0);
+    const std::span<const float> second =
+        vectors.read_row((pair + kPairCount) * vectors.row_count / (2 * kPairCount), buffer, 1);
     // A point between two vectors has rounding errors even if they have none.
     double magnitude = kMinMagnitude;
     for (std::size_t column = 0; column < point.size(); ++column) {
@@ -99,7 +101,7 @@ Int8Rows::Int8Rows(std::size_t row_count, std::size_t dimension, CodeRole role, 
       stride_(pad_to_multiple(dimension, 64)),
       role_(role),
       probable_margin_(probable_margin),
-      codes_(row_count * stride_, get_code_range(role).offset),
+      codes_(row_count * stride_, 0),
       terms_(row_count, Int8Terms{}),
       remainders_(row_count, 0) {}
 
@@ -119,6 +121,12 @@ void Int8Rows::round_row(std::size_t row, std::span<const float> values, float s
   const CodeRange range = get_code_range(role_);
   std::uint8_t* codes = codes_.data() + row * stride_;
   const __m256 inverse_scale = _mm256_set1_ps(scale == 0 ? 0 : 1 / scale);
+  const __m256i all_offsets = _mm256_set1_epi8(static_cast<char>(range.offset));
+  // The padding gets no offset.
+  const __m256i last_offsets =
+      all_offsets & _mm256_cmpgt_epi8(_mm256_set1_epi8(static_cast<char>((dimension_ - 1) % kChunkSize + 1)),
+                                      _mm256_setr_epi64x(0x0706050403020100, 0x0f0e0d0c0b0a0908, 0x1716151413121110,
+                                                         0x1f1e1d1c1b1a1918));
   __m256i code_sums = _mm256_setzero_si256();
   __m256i squared_code_sums = _mm256_setzero_si256();
   __m256 squared_errors = _mm256_setzero_ps();
@@ -142,8 +150,8 @@ void Int8Rows::round_row(std::size_t row, std::span<const float> values, float s
     code_sums = _mm256_add_epi32(code_sums, _mm256_madd_epi16(_mm256_add_epi16(low, high), _mm256_set1_epi16(1)));
     const __m256i bytes =
         _mm256_permutevar8x32_epi32(_mm256_packs_epi16(low, high), _mm256_setr_epi32(0, 4, 1, 5, 2, 6, 3, 7));
-    _mm256_store_si256(reinterpret_cast<__m256i*>(codes + begin),
-                       _mm256_add_epi8(bytes, _mm256_set1_epi8(static_cast<char>(range.offset))));
+    const __m256i offsets = begin + kChunkSize < dimension_ ? all_offsets : last_offsets;
+    _mm256_store_si256(reinterpret_cast<__m256i*>(codes + begin), _mm256_add_epi8(bytes, offsets));
     squared_errors += chunk_errors;
   }
 

@@ -5,7 +5,7 @@
 #include <span>
 
 #include "base/buffer.h"
-#include "base/matrix.h"
+#include "base/row_view.h"
 
 namespace coreset {
 
@@ -33,7 +33,7 @@ struct alignas(16) Int8Terms {
 
 // Returns a margin in quantization steps that holds at about 3.5 standard deviations of the rounding errors of vectors
 // like `vectors`. At d = 256 it is 6 times tighter than the triangle inequality.
-float measure_probable_margin(MatrixView vectors);
+float measure_probable_margin(RowView vectors);
 
 // Vectors as int8, with one scale each.
 class Int8Rows {
@@ -51,7 +51,7 @@ class Int8Rows {
 
   [[nodiscard]] std::size_t get_row_count() const { return terms_.size(); }
   [[nodiscard]] std::size_t get_dimension() const { return dimension_; }
-  // Padded with the code 0 to a multiple of 64.
+  // Padded with zero bytes to a multiple of 64.
   [[nodiscard]] std::span<const std::uint8_t> get_codes(std::size_t row) const {
     return {codes_.data() + row * stride_, stride_};
   }

@@ -7,6 +7,7 @@
 #include <ranges>
 #include <utility>
 
+#include "base/error.h"
 #include "base/matrix_operations.h"
 #include "base/parallel.h"
 #include "kernels/distance_lanes.h"
@@ -15,11 +16,11 @@
 namespace coreset {
 namespace {
 
-// A scan of all rows waits for this many far centers. Reading and quantizing a row takes as long as a third of them.
-constexpr std::size_t kMinScannedCenterCount = 1024;
 // A center has moved far if its squared movement exceeds this fraction of its rows' mean cost, or of its squared
 // distance to a neighbor.
 constexpr double kFarMovement = 0.25;
+// A row has lost its center if that moved far, and its cost rose by this factor. A search gains at most that rise.
+constexpr float kLostCostRatio = 1.03F;
 // With fewer rows, hints save less time than listing the neighbors of the centers takes.
 constexpr std::size_t kMinHintedRowsPerCenter = 24;
 constexpr std::size_t kBlockRowCount = 512;
@@ -60,44 +61,71 @@ Assignment find_nearest_centers(RowView points, CenterSet centers) {
 
 const Assignment& NearestCenterTracker::assign(CenterSet centers, std::span<const std::uint32_t> hints) {
   if (points_.row_count == 0) return assignment_;
-  index_ = CenterIndex(std::move(centers), SearchAccuracy::kApproximate, {.row_count = points_.row_count});
+  reset_index(CenterIndex(std::move(centers), accuracy_, {.row_count = points_.row_count}));
+  search_all_rows(hints);
+  return assignment_;
+}
+
+const Assignment& NearestCenterTracker::assign(const SearchResult& result) {
+  check_argument(result.rows.size() == points_.row_count, "cannot assign rows: result_count={}, expected row_count={}",
+                 result.rows.size(), points_.row_count);
+  reset_index(result.index);
+  run_parallel_blocks(points_.row_count, kBlockRowCount, [&](std::size_t begin, std::size_t end) {
+    for (std::size_t row = begin; row < end; ++row) store_result(row, result.rows[row]);
+  });
+  return assignment_;
+}
+
+void NearestCenterTracker::reset_index(CenterIndex index) {
+  index_ = std::move(index);
   update_count_ = 0;
+  row_order_.clear();
   assignment_.labels.resize(points_.row_count);
   assignment_.costs.resize(points_.row_count);
   alternatives_.resize(points_.row_count);
   second_costs_.resize(points_.row_count);
-  search_all_rows(hints);
-  return assignment_;
 }
 
 const Assignment& NearestCenterTracker::reassign(CenterSet centers) {
   if (!index_) return assign(std::move(centers));
   const CenterIndex previous = *index_;
-  index_ = CenterIndex(std::move(centers), SearchAccuracy::kApproximate, {&previous, points_.row_count});
+  index_ = CenterIndex(std::move(centers), accuracy_, {&previous, points_.row_count});
   return search_from_previous_labels(previous);
 }
 
-const Assignment& NearestCenterTracker::update(CenterSet centers) {
-  if (!index_ || centers.get_dimension() != points_.dimension) return assign(std::move(centers));
-  const std::size_t k = centers.get_count();
+const Assignment& NearestCenterTracker::update(const CenterSet& centers) {
+  if (!index_ || centers.get_dimension() != points_.dimension) return assign(centers);
   const CenterIndex previous = *index_;
-  const std::vector<Movement> movements = replace_centers(previous, std::move(centers));
-  const auto list_centers = [&](const auto& is_listed) {
-    return std::views::iota(0U, static_cast<std::uint32_t>(k)) | std::views::filter(is_listed) |
+  std::optional<RemainingWork> work;
+  // Building the index is largely serial, and the candidates need none.
+  run_parallel(2, [&](std::size_t task) {
+    if (task == 0) {
+      work = follow_centers(previous, centers);
+    } else {
+      index_ = CenterIndex(centers, accuracy_, {&previous, points_.row_count});
+    }
+  });
+  if (!work) return search_from_previous_labels(previous);
+  if (!work->compared_centers.empty()) compare_centers(work->compared_centers);
+  if (!work->searched_rows.empty()) search_rows(work->searched_rows, assignment_.labels);
+  return assignment_;
+}
+
+std::optional<NearestCenterTracker::RemainingWork> NearestCenterTracker::follow_centers(const CenterIndex& previous,
+                                                                                        const CenterSet& centers) {
+  const std::size_t k = centers.get_count();
+  const std::vector<Movement> movements = classify_movements(previous.get_centers(), centers);
+  const auto list_centers = [&](Movement min_movement) {
+    return std::views::iota(0U, static_cast<std::uint32_t>(k)) |
+           std::views::filter([&](std::uint32_t center) { return movements[center] >= min_movement; }) |
            std::ranges::to<std::vector>();
   };
-  const std::size_t moved_count = k - std::ranges::count(std::span(movements).first(k), Movement::kNone);
-  const bool have_few_moved = moved_count <= centers_per_row_;
-  needs_scan_.resize(k);
-  for (std::size_t center = 0; center < k; ++center) {
-    if (movements[center] >= (have_few_moved ? Movement::kNear : Movement::kFar)) needs_scan_[center] = true;
-  }
-  const std::vector<std::uint32_t> scanned_centers =
-      list_centers([&](std::uint32_t center) { return needs_scan_[center]; });
-  if (2 * scanned_centers.size() >= k) return search_from_previous_labels(previous);
+  std::vector<std::uint32_t> moved_centers = list_centers(Movement::kNear);
+  const std::vector<std::uint32_t> far_centers = list_centers(Movement::kFar);
+  const bool have_few_moved = moved_centers.size() <= centers_per_row_;
+  if (2 * (have_few_moved ? moved_centers : far_centers).size() >= k) return std::nullopt;
 
-  const Successors successors(previous, index_->get_centers(),
-                              list_centers([&](std::uint32_t center) { return movements[center] == Movement::kFar; }));
+  const Successors successors(previous, centers, far_centers);
   if (row_order_.empty()) {
     row_order_.resize(points_.row_count);
     std::ranges::iota(row_order_, 0U);
@@ -105,13 +133,8 @@ const Assignment& NearestCenterTracker::update(CenterSet centers) {
   }
   const std::size_t period = k / centers_per_row_ + 1;
   const std::size_t phase = have_few_moved ? period : update_count_++ % period;
-  const std::vector<std::uint32_t> searched_rows = compare_candidates(movements, successors, period, phase);
-  if (scanned_centers.size() >= (have_few_moved ? 1 : kMinScannedCenterCount)) {
-    compare_centers(scanned_centers);
-    needs_scan_.clear();
-  }
-  if (!searched_rows.empty()) search_rows(searched_rows, assignment_.labels);
-  return assignment_;
+  if (!have_few_moved) moved_centers.clear();
+  return RemainingWork{std::move(moved_centers), compare_candidates(centers, movements, successors, period, phase)};
 }
 
 const Assignment& NearestCenterTracker::search_from_previous_labels(const CenterIndex& previous) {
@@ -123,7 +146,6 @@ const Assignment& NearestCenterTracker::search_from_previous_labels(const Center
 
 void NearestCenterTracker::search_all_rows(std::span<const std::uint32_t> hints) {
   row_order_.clear();
-  needs_scan_.clear();
   search_rows({}, hints);
 }
 
@@ -141,60 +163,67 @@ void NearestCenterTracker::search_rows(std::span<const std::uint32_t> row_indexe
   index_.value().search_rows({points_, row_indexes, hints}, std::bind_front(&NearestCenterTracker::store_result, this));
 }
 
-std::vector<NearestCenterTracker::Movement> NearestCenterTracker::replace_centers(const CenterIndex& previous_index,
-                                                                                  CenterSet new_centers) {
-  const CenterSet& previous = previous_index.get_centers();
-  std::vector<double> cost_sums(previous.get_count());
-  std::vector<double> row_counts(previous.get_count());
-  std::vector<std::uint32_t> neighbors(previous.get_count(), kNoCenter);
-  // Both tasks are largely serial.
-  run_parallel(2, [&](std::size_t task) {
-    if (task == 0) {
-      index_ = CenterIndex(std::move(new_centers), SearchAccuracy::kApproximate, {&previous_index, points_.row_count});
-      return;
-    }
-    // About 32 rows per center are enough to estimate the mean costs.
-    const std::size_t row_stride = std::max<std::size_t>(1, points_.row_count / (32 * previous.get_count()));
-    for (std::size_t row = 0; row < points_.row_count; row += row_stride) {
-      neighbors[assignment_.labels[row]] = get_second_center(row);
-      cost_sums[assignment_.labels[row]] += assignment_.costs[row];
-      row_counts[assignment_.labels[row]] += 1;
+std::vector<NearestCenterTracker::Movement> NearestCenterTracker::classify_movements(const CenterSet& previous,
+                                                                                     const CenterSet& centers) const {
+  struct ClusterSample {
+    double cost_sum = 0;
+    std::uint32_t row_count = 0;
+    std::uint32_t neighbor = kNoCenter;
+  };
+  // About 32 rows per center are enough to estimate the mean costs.
+  const std::size_t row_stride = std::max<std::size_t>(1, points_.row_count / (32 * previous.get_count()));
+  const std::size_t block_row_count = row_stride * std::max<std::size_t>(4096, 4 * previous.get_count());
+  std::vector<std::vector<ClusterSample>> blocks((points_.row_count + block_row_count - 1) / block_row_count);
+  run_parallel_blocks(points_.row_count, block_row_count, [&](std::size_t begin, std::size_t end) {
+    std::vector<ClusterSample>& samples = blocks[begin / block_row_count];
+    samples.resize(previous.get_count());
+    for (std::size_t row = begin; row < end; row += row_stride) {
+      ClusterSample& sample = samples[assignment_.labels[row]];
+      sample = {sample.cost_sum + assignment_.costs[row], sample.row_count + 1, get_second_center(row)};
     }
   });
-  const CenterSet& centers = index_.value().get_centers();
   std::vector<Movement> movements(std::max(centers.get_count(), previous.get_count()), Movement::kFar);
-  run_parallel_blocks(
-      std::min(centers.get_count(), previous.get_count()), 256, [&](std::size_t begin, std::size_t end) {
-        for (std::size_t center = begin; center < end; ++center) {
-          const double movement = centers.compute_movement(previous, center);
-          if (movement == 0) movements[center] = Movement::kNone;
-          if (movement == 0 || neighbors[center] == kNoCenter) continue;
-          const double spacing = previous.compute_cost(previous.get_origins().get_row(neighbors[center]), center);
-          if (movement < kFarMovement * std::min(spacing, cost_sums[center] / row_counts[center]))
-            movements[center] = Movement::kNear;
-        }
-      });
+  run_parallel_blocks(std::min(centers.get_count(), previous.get_count()), 64, [&](std::size_t begin, std::size_t end) {
+    for (std::size_t center = begin; center < end; ++center) {
+      ClusterSample total;
+      for (const std::vector<ClusterSample>& samples : blocks) {
+        if (const ClusterSample& sample = samples[center]; sample.row_count > 0)
+          total = {total.cost_sum + sample.cost_sum, total.row_count + sample.row_count, sample.neighbor};
+      }
+      const double movement = centers.compute_movement(previous, center);
+      if (movement == 0) movements[center] = Movement::kNone;
+      if (movement == 0 || total.neighbor == kNoCenter) continue;
+      const double spacing = previous.compute_cost(previous.get_origins().get_row(total.neighbor), center);
+      if (movement < kFarMovement * std::min(spacing, total.cost_sum / total.row_count))
+        movements[center] = Movement::kNear;
+    }
+  });
   return movements;
 }
 
-std::vector<std::uint32_t> NearestCenterTracker::compare_candidates(std::span<const Movement> movements,
+std::vector<std::uint32_t> NearestCenterTracker::compare_candidates(const CenterSet& centers,
+                                                                    std::span<const Movement> movements,
                                                                     const Successors& successors, std::size_t period,
                                                                     std::size_t phase) {
-  const std::size_t k = index_.value().get_centers().get_count();
+  const std::size_t k = centers.get_count();
   const auto is_affected = [&](std::uint32_t center) {
     return center != kNoCenter && (movements[center] != Movement::kNone || successors.get_first(center) != kNoCenter);
   };
+  const std::size_t window_row_count = points_.get_window_row_count();
   std::vector<std::vector<std::uint32_t>> searched_rows((row_order_.size() + kBlockRowCount - 1) / kBlockRowCount);
-  run_parallel_blocks(row_order_.size(), kBlockRowCount, [&](std::size_t begin, std::size_t end) {
+  std::vector<std::vector<std::uint32_t>> lost_rows(searched_rows.size());
+  const auto compare_block = [&](std::size_t first_row, std::size_t begin, std::size_t end) {
     std::vector<std::uint32_t>& searched = searched_rows[begin / kBlockRowCount];
+    std::vector<std::uint32_t>& lost = lost_rows[begin / kBlockRowCount];
+    const std::span<const std::uint32_t> block = std::span(row_order_).subspan(begin, end - begin);
     std::vector<std::uint32_t> affected_rows;
-    for (const std::uint32_t row : std::span(row_order_).subspan(begin, end - begin)) {
-      if (row % period == phase) {
+    for (const std::uint32_t row : block) {
+      if (first_row == 0 && row % period == phase) {
         searched.push_back(row);
-        // The search needs a valid hint, and a scan before it needs no second center.
+        // The search needs a valid hint.
         assignment_.labels[row] = std::min<std::size_t>(assignment_.labels[row], k - 1);
-        second_costs_[row] = 0;
-      } else if (is_affected(assignment_.labels[row]) || std::ranges::any_of(alternatives_[row], is_affected)) {
+      } else if (row >= first_row && row < first_row + window_row_count && row % period != phase &&
+                 (is_affected(assignment_.labels[row]) || std::ranges::any_of(alternatives_[row], is_affected))) {
         affected_rows.push_back(row);
       }
     }
@@ -208,17 +237,24 @@ std::vector<std::uint32_t> NearestCenterTracker::compare_candidates(std::span<co
       const std::uint32_t row = affected_rows[index];
       const bool has_center_moved_far = movements[assignment_.labels[row]] == Movement::kFar;
       const float previous_cost = assignment_.costs[row];
-      compare_row_candidates(row, points_.read_row(row, buffer), successors);
-      if ((has_center_moved_far && assignment_.costs[row] > previous_cost) || get_second_center(row) == kNoCenter)
-        searched.push_back(row);
+      compare_row_candidates(centers, row, points_.read_row(row, buffer), successors);
+      if ((has_center_moved_far && assignment_.costs[row] > kLostCostRatio * previous_cost) ||
+          get_second_center(row) == kNoCenter)
+        lost.push_back(row);
     }
-  });
+    if (lost.empty() || first_row + window_row_count < points_.row_count) return;
+    // The search chooses its method on a sample of the list, whose order must not depend on the windows.
+    std::ranges::sort(lost);
+    std::ranges::copy_if(block, std::back_inserter(searched),
+                         [&](std::uint32_t row) { return std::ranges::binary_search(lost, row); });
+  };
+  for (std::size_t first_row = 0; first_row < points_.row_count; first_row += window_row_count)
+    run_parallel_blocks(row_order_.size(), kBlockRowCount, std::bind_front(compare_block, first_row));
   return searched_rows | std::views::join | std::ranges::to<std::vector>();
 }
 
-void NearestCenterTracker::compare_row_candidates(std::size_t row, std::span<const float> values,
-                                                  const Successors& successors) {
-  const CenterSet& centers = index_.value().get_centers();
+void NearestCenterTracker::compare_row_candidates(const CenterSet& centers, std::size_t row,
+                                                  std::span<const float> values, const Successors& successors) {
   Candidates candidates{assignment_.labels[row]};
   std::ranges::copy(alternatives_[row], candidates.begin() + 1);
   // A loop without the insertions' branches overlaps the centers' cache misses.
@@ -250,7 +286,7 @@ void NearestCenterTracker::compare_row_candidates(std::size_t row, std::span<con
 
 // Only the nearest of these centers can become a row's label or its second center.
 void NearestCenterTracker::compare_centers(std::span<const std::uint32_t> center_indexes) {
-  const CenterIndex subset(index_.value().get_centers().gather_centers(center_indexes), SearchAccuracy::kApproximate,
+  const CenterIndex subset(index_.value().get_centers().gather_centers(center_indexes), accuracy_,
                            {&index_.value(), points_.row_count});
   subset.search_rows({.rows = points_, .needs_alternatives = false}, [&](std::size_t row, const NearCenters& nearest) {
     std::uint32_t center = center_indexes[nearest.label];

@@ -24,11 +24,14 @@ class NearestCenterTracker {
 
   // `points` outlives the tracker. The repeated searches of update() compare a row with `centers_per_row` centers on
   // average. Fewer suffice if many updates follow.
-  explicit NearestCenterTracker(RowView points, std::size_t centers_per_row = kDefaultCentersPerRow)
-      : points_(points), centers_per_row_(centers_per_row) {}
+  explicit NearestCenterTracker(RowView points, std::size_t centers_per_row = kDefaultCentersPerRow,
+                                SearchAccuracy accuracy = SearchAccuracy::kApproximate)
+      : points_(points), centers_per_row_(centers_per_row), accuracy_(accuracy) {}
 
-  // Searches with SearchAccuracy::kApproximate. `hints` is as in SearchRequest.
+  // Searches all rows. `hints` is as in SearchRequest.
   const Assignment& assign(CenterSet centers, std::span<const std::uint32_t> hints = {});
+  // Takes the result of a search of all rows instead. Throws kInvalidArgument if it has another row count.
+  const Assignment& assign(const SearchResult& result);
 
   // Like assign(), for any number of centers that resemble the previous call's, which supply the hints.
   const Assignment& reassign(CenterSet centers);
@@ -36,12 +39,13 @@ class NearestCenterTracker {
   // For the previous call's centers after they moved, or after some were appended or removed at the end. Compares each
   // row with its label and alternatives, and with the centers that moved far into their clusters. If at most
   // `centers_per_row` centers moved, compares it with all of those. Otherwise searches again for a share of the rows,
-  // which changes with each call, and compares all rows with the centers that moved far once those are many.
-  const Assignment& update(CenterSet centers);
+  // which changes with each call. Always searches again for the rows that have lost their center.
+  const Assignment& update(const CenterSet& centers);
 
   [[nodiscard]] const Assignment& get_assignment() const { return assignment_; }
   // Returns kNoCenter if there is only one center.
   [[nodiscard]] std::uint32_t get_second_center(std::size_t row) const { return alternatives_[row][0]; }
+  [[nodiscard]] const Alternatives& get_alternatives(std::size_t row) const { return alternatives_[row]; }
   [[nodiscard]] float compute_cost(std::size_t row, std::uint32_t center) const {
     Matrix buffer = points_.make_buffer();
     return index_.value().get_centers().compute_cost(points_.read_row(row, buffer), center);
@@ -53,30 +57,37 @@ class NearestCenterTracker {
  private:
   enum class Movement : std::uint8_t { kNone, kNear, kFar };
   class Successors;
+  struct RemainingWork {
+    std::vector<std::uint32_t> compared_centers;  // With all rows.
+    std::vector<std::uint32_t> searched_rows;
+  };
   static constexpr float kUnknownCost = -1;
 
+  void reset_index(CenterIndex index);
   void store_result(std::size_t row, const NearCenters& near_centers);
   const Assignment& search_from_previous_labels(const CenterIndex& previous);
   void search_all_rows(std::span<const std::uint32_t> hints);
   void search_rows(std::span<const std::uint32_t> row_indexes, std::span<const std::uint32_t> hints);
-  // Sets index_. The result has an entry for each of the previous and the new centers.
-  std::vector<Movement> replace_centers(const CenterIndex& previous_index, CenterSet new_centers);
+  // The part of update() that does not read index_. Returns nothing if all rows need a search.
+  std::optional<RemainingWork> follow_centers(const CenterIndex& previous, const CenterSet& centers);
+  // The result has an entry for each of the previous and the new centers.
+  [[nodiscard]] std::vector<Movement> classify_movements(const CenterSet& previous, const CenterSet& centers) const;
   // Skips the rows whose index is `phase` modulo `period`. Returns those, and the rows that have lost their center.
-  std::vector<std::uint32_t> compare_candidates(std::span<const Movement> movements, const Successors& successors,
-                                                std::size_t period, std::size_t phase);
-  void compare_row_candidates(std::size_t row, std::span<const float> values, const Successors& successors);
+  std::vector<std::uint32_t> compare_candidates(const CenterSet& centers, std::span<const Movement> movements,
+                                                const Successors& successors, std::size_t period, std::size_t phase);
+  void compare_row_candidates(const CenterSet& centers, std::size_t row, std::span<const float> values,
+                              const Successors& successors);
   void compare_centers(std::span<const std::uint32_t> center_indexes);
 
   RowView points_;
   std::size_t centers_per_row_;
+  SearchAccuracy accuracy_;
   std::optional<CenterIndex> index_;
   Assignment assignment_;
   Buffer<Alternatives> alternatives_;
   Buffer<float> second_costs_;
   // Sorted by the labels of the last search of all rows, so that consecutive rows read the same centers.
   std::vector<std::uint32_t> row_order_;
-  // Per center, whether it has moved far since all rows were compared with it.
-  std::vector<bool> needs_scan_;
   std::size_t update_count_ = 0;
 };
 

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <cmath>
 #include <numeric>
 #include <optional>
 #include <tuple>
@@ -97,6 +98,34 @@ TEST_P(NearestCenterKindTest, ExactSearchMatchesExhaustiveSearch) {
       EXPECT_EQ(actual.labels, expected.labels);
       EXPECT_EQ(actual.costs, expected.costs);
     });
+  }
+}
+
+// The int8 codes of these centers exceed 2 MiB in all dimensions and in their subspace, which selects the largest
+// tiles.
+TEST_P(NearestCenterKindTest, SearchOfLargeTablesIsExactAndIdenticalInEachConfiguration) {
+  const Matrix points = make_points(GetParam(), 233, 540, 26);
+  const Matrix centers = make_points(GetParam(), 11003, 540, 27);
+  const Assignment expected = search_exhaustively(points, centers);
+  for (const std::size_t row_count : {1, 1000000}) {
+    const CenterIndex index(centers, SearchAccuracy::kExact, {.row_count = row_count});
+    std::optional<std::vector<Alternatives>> expected_alternatives;
+    run_in_each_configuration([&] {
+      std::vector<Alternatives> alternatives(points.get_row_count());
+      index.search_rows({.rows = points}, [&](std::size_t row, const NearCenters& actual) {
+        EXPECT_EQ(actual.label, expected.labels[row]);
+        EXPECT_EQ(actual.cost, expected.costs[row]);
+        alternatives[row] = actual.alternatives;
+      });
+      if (!expected_alternatives) expected_alternatives = alternatives;
+      EXPECT_EQ(alternatives, *expected_alternatives);
+    });
+    index.search_rows({.rows = points, .needs_alternatives = false, .bound_factor = 2},
+                      [&](std::size_t row, const NearCenters& actual) {
+                        EXPECT_EQ(actual.label, expected.labels[row]);
+                        const std::uint32_t second = expected_alternatives.value()[row][0];
+                        EXPECT_LE(actual.other_cost, index.get_centers().compute_cost(points.get_row(row), second));
+                      });
   }
 }
 
@@ -259,6 +288,70 @@ TEST(NearestCenterTest, HintsAndSubspacesLoseNothingOnRowsOfLowRank) {
     EXPECT_EQ(CenterIndex(centers, SearchAccuracy::kExact).find_nearest(points).labels, expected.labels);
     expect_near_exact(CenterIndex(centers, SearchAccuracy::kApproximate).find_nearest(points, hints), points, centers,
                       1e-4);
+  }
+}
+
+// Returns unclustered rows whose columns' deviations are their number to the power of `exponent`.
+Matrix make_scaled_rows(std::size_t row_count, float exponent, std::uint64_t seed) {
+  Matrix rows = make_points(PointKind::kUnclustered, row_count, 200, seed);
+  for (std::size_t index = 0; float& value : rows.get_mutable_view().get_values())
+    value *= std::pow(static_cast<float>(1 + index++ % 200), exponent);
+  return rows;
+}
+
+TEST(NearestCenterTest, RoughSearchLosesLittleWhereRanksSufficeAndNothingElsewhere) {
+  // With an exponent of 0, no subspace predicts the nearest center.
+  for (const float exponent : {0.0F, -0.6F}) {
+    SCOPED_TRACE(exponent);
+    const Matrix points = make_scaled_rows(4000, exponent, 28);
+    const Matrix centers = make_scaled_rows(2600, exponent, 29);
+    const CenterIndex index(centers, SearchAccuracy::kRough);
+    const Assignment expected = index.find_nearest(points);
+    expect_near_exact(expected, points, centers, 3e-3);
+    EXPECT_EQ(expected.labels == CenterIndex(centers, SearchAccuracy::kApproximate).find_nearest(points).labels,
+              exponent == 0);
+    run_in_each_configuration([&] { EXPECT_EQ(index.find_nearest(points).labels, expected.labels); });
+    expect_near_exact(CenterIndex(centers, SearchAccuracy::kCoarse).find_nearest(points), points, centers, 1e-2);
+  }
+}
+
+TEST(NearestCenterTest, CoarsestSearchHalvesTheSubspaceOnlyIfThatLosesLittle) {
+  // The first needs all dimensions, the second the whole subspace, and the third half of it.
+  for (const float exponent : {0.0F, -0.3F, -0.5F}) {
+    SCOPED_TRACE(exponent);
+    const Matrix points = make_scaled_rows(4000, exponent, 31);
+    const Matrix centers = make_scaled_rows(2600, exponent, 32);
+    const auto find_labels = [&](SearchAccuracy accuracy) {
+      return CenterIndex(centers, accuracy).find_nearest(points).labels;
+    };
+    const Assignment expected = CenterIndex(centers, SearchAccuracy::kCoarsest).find_nearest(points);
+    expect_near_exact(expected, points, centers, 1e-2);
+    EXPECT_EQ(expected.labels == find_labels(SearchAccuracy::kApproximate), exponent == 0);
+    EXPECT_EQ(expected.labels == find_labels(SearchAccuracy::kCoarse), exponent > -0.5F);
+    if (exponent > -0.5F) continue;
+    run_in_each_configuration([&] { EXPECT_EQ(find_labels(SearchAccuracy::kCoarsest), expected.labels); });
+  }
+}
+
+TEST(NearestCenterTest, RoughSearchFindsTheCentersOfRareDistantRows) {
+  constexpr std::size_t kDimension = 256;
+  constexpr std::size_t kSubspaceDimension = 128;
+  constexpr std::size_t kDistantRowCount = 200;
+  // The distant centers have equal norms outside the others' subspace, so that they coincide in it.
+  Matrix centers(2600, kDimension, 0);
+  RandomStream random{30};
+  for (std::size_t center = 0; center < centers.get_row_count(); ++center) {
+    const bool is_distant = center >= 1 && center <= kDistantRowCount;
+    for (float& value : centers.get_row(center).subspan(is_distant ? kSubspaceDimension : 0, kSubspaceDimension))
+      value = random.draw_index(2) == 0 ? 1.0F : -1.0F;
+  }
+  std::vector<std::size_t> labels(80'000);
+  for (std::size_t row = 0; row < labels.size(); ++row) labels[row] = row <= kDistantRowCount ? row : 300 + row % 2300;
+  const Matrix points = RowView(centers).gather_rows(labels);
+
+  for (const SearchAccuracy accuracy : {SearchAccuracy::kRough, SearchAccuracy::kCoarsest}) {
+    const Assignment actual = CenterIndex(centers, accuracy).find_nearest(points);
+    EXPECT_EQ(std::ranges::max(std::span(actual.costs).subspan(1, kDistantRowCount)), 0);
   }
 }
 

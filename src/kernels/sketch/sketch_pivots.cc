@@ -21,7 +21,7 @@ namespace hn = hwy::HWY_NAMESPACE;
 
 constexpr hn::ScalableTag<double> kDoubleTag;
 constexpr std::size_t kLaneCount = hn::MaxLanes(kDoubleTag);
-constexpr double kMaxBisectorRatio = 0.2;  // journal/0110 has the cost and speed of other values.
+constexpr double kMaxBisectorRatio = 0.2;  // journal 0110 has the cost and speed of other values.
 
 struct alignas(64) PivotValues : std::array<double, kPivotCount> {};
 

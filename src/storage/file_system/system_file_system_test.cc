@@ -4,7 +4,7 @@
 #include "formats/npy.h"
 #include "formats/npy_reader.h"
 #include "storage/file_system/paged_section.h"
-#include "storage/partitions/test_fixture.h"
+#include "storage/store/test_fixture.h"
 
 namespace coreset {
 namespace {

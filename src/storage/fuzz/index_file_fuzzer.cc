@@ -3,7 +3,7 @@
 
 #include "base/fuzz_input.h"
 #include "base/message_mutation.h"
-#include "storage/partitions/test_index_directory.h"
+#include "storage/store/test_index_directory.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using namespace coreset;

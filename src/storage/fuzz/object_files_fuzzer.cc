@@ -7,7 +7,7 @@
 #include "base/parallel.h"
 #include "storage/partitions/new_object.h"
 #include "storage/partitions/object_files.h"
-#include "storage/partitions/test_fixture.h"
+#include "storage/store/test_fixture.h"
 
 namespace coreset {
 namespace {
@@ -19,7 +19,7 @@ void read_snapshot(const Snapshot& snapshot) {
   const proto::SiteVersion& version = snapshot.get_version();
   if (version.row_count() > kMaxValueCount || version.dimension() > kMaxValueCount / (version.row_count() + 1)) return;
   std::ignore = read_whole_index(snapshot);
-  std::ignore = snapshot.get_column_rounding();
+  std::ignore = snapshot.sum_rounding_errors();
   check_invariant(read_all_batches(snapshot).rows.get_row_count() == version.row_count());
 }
 

@@ -1,6 +1,6 @@
 #include "storage/labels/label_directory.h"
 
-#include "storage/partitions/test_fixture.h"
+#include "storage/store/test_fixture.h"
 
 namespace coreset {
 namespace {

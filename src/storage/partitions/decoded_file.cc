@@ -6,14 +6,19 @@
 #include <vector>
 
 #include "base/error.h"
+#include "base/object_uri.h"
 #include "base/parallel.h"
+#include "base/runtime.h"
 #include "base/task_context.h"
 #include "features/origin.h"
+#include "formats/object_store.h"
 
 namespace coreset {
 namespace {
 
 constexpr std::size_t kOpenColumnsPerThread = 16;
+// Partitions, and files of each.
+constexpr std::size_t kConcurrentCheckCount = 6;
 constexpr std::string_view kRemedy = "restore the file, or ingest its rows again with --partition or --replace";
 
 std::ptrdiff_t find_row_group(const proto::SourceFile& file, std::uint64_t file_row) {
@@ -29,7 +34,20 @@ ReaderOptions decode_reader_options(const proto::StoredReaderOptions& stored) {
   options.skip_invalid_rows = stored.skip_invalid_rows();
   options.suggests_options = false;
   options.is_ingested = true;
+  for (const proto::ColumnMapping& column : stored.table_columns())
+    options.table_columns.push_back(decode_column_mapping(column));
   return options;
+}
+
+template <typename Operation>
+auto access_registered_file(FileSystem& file_system, const proto::SourceFile& file, const Operation& operation) {
+  if (file_system.has_special_file(file.path())) report_changed_file(file, "it is not a regular file");
+  try {
+    return operation();
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::kNotFound) throw;
+    throw Error(ErrorCode::kDataLoss, "registered file {} is missing; {}", file.path(), kRemedy);
+  }
 }
 
 }  // namespace
@@ -38,19 +56,41 @@ FileStatus get_recorded_status(const proto::SourceFile& file) {
   return {.size_bytes = file.size_bytes(), .inode = file.inode(), .change_time_ns = file.change_time_ns()};
 }
 
+FileStatus read_source_status(FileSystem& file_system, const std::filesystem::path& path) {
+  if (!is_object_uri(path)) return file_system.open_file(path)->get_status();
+  const std::unique_ptr<ObjectFile> object = get_object_store().open_object(path);
+  return {.size_bytes = object->get_size_bytes(), .inode = object->get_version()};
+}
+
+void run_source_checks(const StoreContext& context, std::size_t count, bool has_objects,
+                       const std::function<void(std::size_t)>& body) {
+  if (has_objects) return run_concurrently(context.runtime, count, kConcurrentCheckCount, body);
+  run_parallel_in_order(count, count, [&](std::size_t index, std::size_t /*worker_index*/) { body(index); });
+}
+
+bool has_object_sources(const proto::PartitionEntry& entry) {
+  return std::ranges::any_of(entry.layout().extents(), [](const proto::Extent& extent) {
+    return is_object_uri(extent.registered().path()) || is_object_uri(extent.source().path());
+  });
+}
+
+FileStatus read_registered_status(FileSystem& file_system, const proto::SourceFile& file) {
+  return access_registered_file(file_system, file, [&] { return read_source_status(file_system, file.path()); });
+}
+
 std::unique_ptr<File> open_registered_file(FileSystem& file_system, const proto::SourceFile& file) {
-  if (file_system.has_special_file(file.path())) report_changed_file(file, "it is not a regular file");
-  try {
-    return file_system.open_file(file.path());
-  } catch (const Error& error) {
-    if (error.get_code() != ErrorCode::kNotFound) throw;
-    throw Error(ErrorCode::kDataLoss, "registered file {} is missing; {}", file.path(), kRemedy);
-  }
+  return access_registered_file(file_system, file, [&] { return file_system.open_file(file.path()); });
 }
 
 void report_changed_file(const proto::SourceFile& file, std::string_view difference) {
   throw Error(ErrorCode::kDataLoss, "registered file {} has changed since ingest: {}; {}", file.path(), difference,
               kRemedy);
+}
+
+ColumnMapping decode_column_mapping(const proto::ColumnMapping& column) {
+  return {.name = column.name(),
+          .field_id = column.has_field_id() ? std::optional(column.field_id()) : std::nullopt,
+          .stored_names = {std::from_range, column.stored_names()}};
 }
 
 proto::StoredReaderOptions encode_reader_options(const ReaderOptions& options, bool should_register) {
@@ -60,6 +100,12 @@ proto::StoredReaderOptions encode_reader_options(const ReaderOptions& options, b
   stored.set_id_column(options.id_column);
   stored.set_weight_column(options.weight_column);
   stored.set_skip_invalid_rows(options.skip_invalid_rows);
+  for (const ColumnMapping& column : options.table_columns) {
+    proto::ColumnMapping& mapping = *stored.add_table_columns();
+    mapping.set_name(column.name);
+    if (column.field_id) mapping.set_field_id(*column.field_id);
+    mapping.mutable_stored_names()->Assign(column.stored_names.begin(), column.stored_names.end());
+  }
   stored.set_option_checksum(
       compute_checksum(std::array<int, 5>{should_register, options.allow_precision_loss, options.delimiter.value_or(0),
                                           options.has_header.has_value(), options.has_header.value_or(false)}));
@@ -82,7 +128,7 @@ DecodedFileReader::DecodedFileReader(const StoreContext& context, const proto::P
 }
 
 void DecodedFileReader::report_failure(const Error& error) const {
-  const FileStatus status = open_registered_file(file_system_, file_)->get_status();
+  const FileStatus status = read_registered_status(file_system_, file_);
   if (error.get_code() != ErrorCode::kInvalidArgument) throw Error(error.get_code(), "{}", error.what());
   if (status != get_recorded_status(file_)) report_changed_file(file_, error.what());
   throw Error(ErrorCode::kUnavailable, "registered file {} is unreadable: {}", file_.path(), error.what());

@@ -17,12 +17,24 @@ inline bool is_decoded(const proto::Extent& extent) {
 
 FileStatus get_recorded_status(const proto::SourceFile& file);
 
-// Opens a registered file. Throws kDataLoss if it is missing.
+// Returns the present status of a file or an object. An object's inode is its version, and its change time is 0, so
+// uploading the same bytes again changes nothing. Throws like FileSystem::open_file.
+FileStatus read_source_status(FileSystem& file_system, const std::filesystem::path& path);
+
+// Calls body(index) for each index below `count`, and rethrows the exception of the lowest one that fails. If the calls
+// wait for an object store, more of them run at once than there are compute threads.
+void run_source_checks(const StoreContext& context, std::size_t count, bool has_objects,
+                       const std::function<void(std::size_t)>& body);
+bool has_object_sources(const proto::PartitionEntry& entry);
+
+// These two throw kDataLoss if the registered file is missing. The second needs a local file.
+FileStatus read_registered_status(FileSystem& file_system, const proto::SourceFile& file);
 std::unique_ptr<File> open_registered_file(FileSystem& file_system, const proto::SourceFile& file);
 
 // Throws kDataLoss.
 [[noreturn]] void report_changed_file(const proto::SourceFile& file, std::string_view difference);
 
+ColumnMapping decode_column_mapping(const proto::ColumnMapping& column);
 proto::StoredReaderOptions encode_reader_options(const ReaderOptions& options, bool should_register);
 
 // A failure to decode throws kDataLoss if the file's status has changed since ingest, and kUnavailable, as an I/O

@@ -6,14 +6,15 @@
 #include <set>
 
 #include "base/error.h"
-#include "storage/partitions/staged_partition.h"
+#include "base/object_uri.h"
+#include "storage/partitions/source_file.h"
 
 namespace coreset {
 namespace {
 
 // The stored path of a file in `directory` starts with one of these, unless it is a link into a directory of that name.
 std::array<std::string, 2> list_path_prefixes(const StoreContext& context, const std::filesystem::path& directory) {
-  return {context.get_file_system().resolve_path(directory) / "", std::filesystem::absolute(directory) / ""};
+  return {resolve_source_path(context.get_file_system(), directory) / "", make_absolute_location(directory) / ""};
 }
 
 }  // namespace

@@ -36,6 +36,7 @@ IndexFileWriter::IndexFileWriter(const StoreContext& context, const proto::Parti
       partition_key_(compute_partition_key(context.site, entry.name())),
       seed_(compute_index_seed(context, entry)),
       has_block_checksums_(has_block_checksums),
+      allows_narrow_records_(entry.layout().allows_narrow_index()),
       size_bytes_(kHeader.size()) {
   file_.write_at(0, kHeader);
 }
@@ -71,7 +72,8 @@ void IndexFileWriter::add_segment(MatrixView rows, std::span<const std::uint64_t
                                             .first_row = row_count_,
                                             .rows = rows,
                                             .checksums = row_checksums,
-                                            .weights = weights},
+                                            .weights = weights,
+                                            .allows_narrow_records = allows_narrow_records_},
                                            occurrences_);
   std::vector<BlockChecksum> block_checksums;
   const std::size_t block_row_count = get_block_row_count(rows.dimension);

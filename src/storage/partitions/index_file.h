@@ -42,6 +42,7 @@ class IndexFileWriter {
   std::uint64_t partition_key_;
   std::uint64_t seed_;
   bool has_block_checksums_;
+  bool allows_narrow_records_;
   std::uint64_t size_bytes_;
   std::uint64_t row_count_ = 0;
   OccurrenceCounter occurrences_;

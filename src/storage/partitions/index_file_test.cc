@@ -1,4 +1,4 @@
-#include "storage/partitions/test_index_directory.h"
+#include "storage/store/test_index_directory.h"
 
 namespace coreset {
 namespace {

@@ -19,8 +19,8 @@ struct IngestInput {
   std::string name;
   // In the store's FileSystem. Empty for a stream.
   std::filesystem::path path;
-  // Called at most once, when the ingest reaches this input. A reader with a flat layout is read through the store's
-  // FileSystem instead. Null for generated rows.
+  // Called at most once, when the ingest reaches this input, or for an object shortly before. A reader with a flat
+  // layout is read through the store's FileSystem instead. Null for generated rows.
   std::function<std::unique_ptr<RowReader>()> open_reader;
   // The description of a RowSource, if `open_reader` is null.
   std::string generator;
@@ -38,6 +38,8 @@ struct IngestOptions {
   std::string dataset = "default";
   // Drops every partition that the request does not name.
   bool should_replace = false;
+  // The request's one partition is appended to the site's partition of that name, instead of replacing it.
+  bool should_append = false;
   // Leaves in place the files whose rows can be read by index. Other inputs are copied regardless.
   bool should_register = false;
   // Erases all earlier contents of the named partitions, or of all partitions with `should_replace`, even if pinned.
@@ -46,6 +48,10 @@ struct IngestOptions {
   bool allows_empty_replacement = false;
   // Keeps a partition unread if its files' names and status and the options are those of its last ingest.
   bool skips_unchanged_files = false;
+  // Set if the partitions are one snapshot of this table, and replace its earlier one.
+  std::string table_id;
+  // With `table_id`: rows from elsewhere are replaced too, instead of refusing the ingest.
+  bool replaces_other_rows = false;
   // Identifies the ingest for retries. If empty, its content does.
   std::string key;
   // Refuses the ingest if a later version of the site has changed one of its partitions.

@@ -5,6 +5,7 @@
 
 #include "base/bytes.h"
 #include "base/error.h"
+#include "base/object_uri.h"
 #include "base/parallel.h"
 #include "storage/partitions/id_file.h"
 #include "storage/partitions/object_files.h"
@@ -51,7 +52,7 @@ void complete_objects(const StoreContext& context, std::span<const proto::Object
   std::set<std::filesystem::path> input_directories;
   for (const proto::ObjectHeader& header : headers) {
     for (const proto::Extent& extent : header.entry().layout().extents()) {
-      if (!extent.has_registered()) continue;
+      if (!extent.has_registered() || is_object_uri(extent.registered().path())) continue;
       input_directories.insert(paths.emplace_back(extent.registered().path()).parent_path());
     }
     for (const std::filesystem::path& path : listing.objects[header.entry().file_id()]) {

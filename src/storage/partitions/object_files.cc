@@ -6,6 +6,7 @@
 #include <cmath>
 
 #include "base/error.h"
+#include "base/object_uri.h"
 #include "formats/row_reader.h"
 #include "storage/partitions/partition_entry.h"
 
@@ -47,13 +48,14 @@ Message decode_file(std::string_view bytes, std::string_view format, std::string
   return message;
 }
 
-bool is_valid_extent(const proto::Extent& extent, std::uint64_t row_size_bytes) {
+bool is_valid_extent(const proto::Extent& extent, std::uint64_t dimension) {
   if (extent.row_count() > kMaxRowCount || extent.displaced_row_count() > extent.row_count()) return false;
   if (extent.has_registered()) {
     const proto::SourceFile& file = extent.registered();
-    if (extent.row_count() == 0 || !file.path().starts_with('/')) return false;
+    if (extent.row_count() == 0 || !(file.path().starts_with('/') || is_object_uri(file.path()))) return false;
     if (file.row_stride_bytes() == 0) return std::ranges::is_sorted(file.row_group_ends());
-    return file.offset_bytes() <= kMaxOffsetBytes && file.row_stride_bytes() >= row_size_bytes &&
+    return !is_object_uri(file.path()) && file.offset_bytes() <= kMaxOffsetBytes && is_value_type(file.value_type()) &&
+           file.row_stride_bytes() >= dimension * get_value_size_bytes(static_cast<ValueType>(file.value_type())) &&
            file.row_stride_bytes() <= kMaxStrideBytes;
   }
   return extent.row_count() == 0 || extent.has_generator() ||
@@ -76,6 +78,7 @@ std::string_view find_invalid_field(const proto::ObjectHeader& header) {
   const proto::PartitionLayout& layout = entry.layout();
   if (entry.row_count() > 0 && layout.dimension() != dimension) return "dimension";
   if (layout.id_type() > static_cast<std::uint32_t>(IdType::kString)) return "id_type";
+  if (!is_value_type(layout.copied_value_type())) return "copied_value_type";
   if (!layout.column_rounding().empty() && std::cmp_not_equal(layout.column_rounding_size(), dimension)) {
     return "column_rounding";
   }
@@ -86,7 +89,7 @@ std::string_view find_invalid_field(const proto::ObjectHeader& header) {
   }
   if (row_count != entry.row_count()) return "runs";
   for (const proto::Extent& extent : layout.extents()) {
-    if (!is_valid_extent(extent, dimension * sizeof(float)) || extent.row_count() > row_count) return "extents";
+    if (!is_valid_extent(extent, dimension) || extent.row_count() > row_count) return "extents";
     row_count -= extent.row_count();
   }
   return row_count == 0 ? "" : "extents";

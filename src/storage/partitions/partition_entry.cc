@@ -6,13 +6,14 @@
 
 #include "base/bytes.h"
 #include "base/hash.h"
-#include "storage/partitions/staged_partition.h"
+#include "base/object_uri.h"
+#include "storage/partitions/source_file.h"
 
 namespace coreset {
 namespace {
 
 std::uint64_t compute_source_checksum(const proto::SourceFile& file) {
-  if (file.change_time_ns() == 0) return 0;
+  if (file.change_time_ns() == 0 && !is_object_uri(file.path())) return 0;
   return compute_checksum(
       fmt::format("{} {} {} {}", file.size_bytes(), file.inode(), file.change_time_ns(), file.path()));
 }
@@ -65,6 +66,7 @@ proto::CatalogPartition describe_partition(const proto::PartitionEntry& entry) {
   partition.set_row_count(entry.row_count());
   partition.set_max_magnitude(entry.max_magnitude());
   partition.set_total_weight(entry.total_weight());
+  partition.set_table_id(entry.layout().table_id());
   for (const proto::Extent& extent : entry.layout().extents()) {
     proto::PartitionFile& file = *partition.add_files();
     file.set_name(extent.name());

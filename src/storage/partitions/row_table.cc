@@ -1,7 +1,6 @@
 #include "storage/partitions/row_table.h"
 
 #include <algorithm>
-#include <cstring>
 #include <numeric>
 
 #include "base/error.h"
@@ -31,16 +30,19 @@ void ExtentReader::read_range(std::uint64_t first_row, MutableMatrixView output)
     return;
   }
   const std::uint64_t offset = offset_bytes_ + first_row * row_stride_bytes_;
-  const std::size_t row_size_bytes = output.dimension * sizeof(float);
-  if (row_stride_bytes_ == row_size_bytes) {
+  const std::size_t row_size_bytes = output.dimension * get_value_size_bytes(value_type_);
+  if (value_type_ == ValueType::kFloat32 && row_stride_bytes_ == row_size_bytes) {
     file_->read_at(offset, view_writable_bytes(output));
     return;
   }
   Buffer<char> strided_rows((output.row_count - 1) * row_stride_bytes_ + row_size_bytes);
   file_->read_at(offset, strided_rows);
-  for (std::size_t row = 0; row < output.row_count; ++row) {
-    std::memcpy(output.get_row(row).data(), &strided_rows[row * row_stride_bytes_], row_size_bytes);
+  if (row_stride_bytes_ == row_size_bytes) {
+    widen_values(value_type_, strided_rows.data(), output.get_values());
+    return;
   }
+  for (std::size_t row = 0; row < output.row_count; ++row)
+    widen_values(value_type_, &strided_rows[row * row_stride_bytes_], output.get_row(row));
 }
 
 void ExtentReader::read_rows(std::span<const std::uint64_t> row_indexes, MutableMatrixView output) const {
@@ -49,12 +51,16 @@ void ExtentReader::read_rows(std::span<const std::uint64_t> row_indexes, Mutable
   } else if (row_indexes.size() > 1 && row_indexes.back() - row_indexes.front() < row_indexes.size()) {
     read_range(row_indexes.front(), output);
   } else {
+    const std::size_t row_size_bytes = output.dimension * get_value_size_bytes(value_type_);
+    Buffer<char> narrow_rows(value_type_ == ValueType::kFloat32 ? 0 : output.row_count * row_size_bytes);
+    const std::span<char> bytes = narrow_rows.empty() ? view_writable_bytes(output) : std::span(narrow_rows);
     std::vector<FileRange> ranges(row_indexes.size());
     for (std::size_t row = 0; row < ranges.size(); ++row) {
       ranges[row] = {offset_bytes_ + row_indexes[row] * row_stride_bytes_,
-                     view_writable_bytes(output.slice_rows(row, 1))};
+                     bytes.subspan(row * row_size_bytes, row_size_bytes)};
     }
     file_->read_ranges(ranges);
+    if (!narrow_rows.empty()) widen_values(value_type_, narrow_rows.data(), output.get_values());
   }
 }
 
@@ -129,9 +135,10 @@ ExtentReader RowTable::open_extent(std::size_t extent_index) const {
   if (extent.has_generator()) return ExtentReader(get_source(extent_index));
   if (extent.has_registered()) {
     const proto::SourceFile& file = extent.registered();
-    return {open_registered_file(context_.get_file_system(), file), file.offset_bytes(), file.row_stride_bytes()};
+    return {open_registered_file(context_.get_file_system(), file), file};
   }
-  return {open_row_file(extent_index), extent.copy_offset_bytes(), get_dimension() * sizeof(float)};
+  const ValueType type = get_copied_value_type(entry_.layout());
+  return {open_row_file(extent_index), extent.copy_offset_bytes(), get_dimension() * get_value_size_bytes(type), type};
 }
 
 std::unique_ptr<File> RowTable::open_row_file(std::size_t extent_index) const {

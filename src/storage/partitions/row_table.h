@@ -11,19 +11,19 @@
 
 #include "base/matrix.h"
 #include "storage/partitions/decoded_file.h"
+#include "storage/partitions/row_file.h"
 #include "storage/partitions/store_context.h"
 
 namespace coreset {
 
-// A row file is this line, then float32 rows from kRowFileDataOffset, which aligns them to pages.
-inline constexpr std::string_view kRowFileHeader = "coreset rows 1\n";
-inline constexpr std::uint64_t kRowFileDataOffset = 4096;
-
 // Reads flat or generated rows, without verification. Thread-safe.
 class ExtentReader {
  public:
-  ExtentReader(std::unique_ptr<File> file, std::uint64_t offset_bytes, std::uint64_t row_stride_bytes)
-      : file_(std::move(file)), offset_bytes_(offset_bytes), row_stride_bytes_(row_stride_bytes) {}
+  ExtentReader(std::unique_ptr<File> file, std::uint64_t offset_bytes, std::uint64_t row_stride_bytes, ValueType type)
+      : file_(std::move(file)), offset_bytes_(offset_bytes), row_stride_bytes_(row_stride_bytes), value_type_(type) {}
+  ExtentReader(std::unique_ptr<File> file, const proto::SourceFile& layout)
+      : ExtentReader(std::move(file), layout.offset_bytes(), layout.row_stride_bytes(),
+                     static_cast<ValueType>(layout.value_type())) {}
   explicit ExtentReader(const RowSource& source) : source_(&source) {}
 
   void read_range(std::uint64_t first_row, MutableMatrixView output) const;
@@ -35,6 +35,7 @@ class ExtentReader {
   std::unique_ptr<File> file_;
   std::uint64_t offset_bytes_ = 0;
   std::uint64_t row_stride_bytes_ = 0;
+  ValueType value_type_ = ValueType::kFloat32;
 };
 
 // Consecutive rows within one extent.

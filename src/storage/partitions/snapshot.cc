@@ -6,11 +6,13 @@
 #include <numeric>
 
 #include "base/error.h"
+#include "base/object_uri.h"
 #include "base/parallel.h"
 #include "features/rounding_error.h"
 #include "sample_index/index_format.h"
 #include "storage/partitions/extent_scan.h"
 #include "storage/partitions/id_file.h"
+#include "storage/partitions/prefetcher.h"
 #include "storage/partitions/stored_partition.h"
 
 namespace coreset {
@@ -63,13 +65,33 @@ ColumnMoments measure_inexact_values(MatrixView rows) {
   return moments;
 }
 
+bool is_small_object(const proto::Extent& extent) {
+  return is_object_uri(extent.registered().path()) && extent.registered().size_bytes() <= kMaxPrefetchedSizeBytes;
+}
+
+std::unique_ptr<ExtentScan> open_scan(const StoredPartition& partition, std::size_t extent_index) {
+  return std::make_unique<ExtentScan>(partition.get_context(), partition.get_entry().layout(), partition.get_table(),
+                                      extent_index);
+}
+
 class SnapshotReader final : public RowReader {
  public:
   SnapshotReader(Partitions partitions, std::size_t dimension)
       : remaining_(partitions),
         dimension_(dimension),
         id_type_(find_id_type(partitions)),
-        has_weights_(!partitions.empty() && partitions.front()->get_entry().layout().has_weights()) {}
+        has_weights_(!partitions.empty() && partitions.front()->get_entry().layout().has_weights()) {
+    std::vector<std::pair<const StoredPartition*, std::size_t>> objects;
+    for (const auto& partition : partitions) {
+      for (const auto& [index, extent] : partition->get_entry().layout().extents() | std::views::enumerate) {
+        if (is_small_object(extent)) objects.emplace_back(partition.get(), index);
+      }
+    }
+    if (objects.empty()) return;
+    object_scans_.emplace(partitions.front()->get_context().runtime, objects.size(), [objects](std::size_t index) {
+      return open_scan(*objects[index].first, objects[index].second);
+    });
+  }
 
   [[nodiscard]] std::size_t get_dimension() const override { return dimension_; }
   [[nodiscard]] IdType get_id_type() const override { return id_type_; }
@@ -83,8 +105,8 @@ class SnapshotReader final : public RowReader {
     const ExtentRange range = table.locate_rows(next_row_, kBatchSizeBytes / (dimension_ * sizeof(float)));
     if (is_decoded(table.get_extent(range.extent_index))) {
       if (range.first_row == 0) {
-        scan_ = std::make_unique<ExtentScan>(partition.get_context(), partition.get_entry().layout(), table,
-                                             range.extent_index);
+        scan_ = is_small_object(table.get_extent(range.extent_index)) ? object_scans_->take_next()
+                                                                      : open_scan(partition, range.extent_index);
       }
       scan_->read_batch(batch);
     } else {
@@ -123,6 +145,7 @@ class SnapshotReader final : public RowReader {
   std::size_t dimension_;
   IdType id_type_;
   bool has_weights_;
+  std::optional<Prefetcher<std::unique_ptr<ExtentScan>>> object_scans_;
   // These belong to the first remaining partition.
   std::uint64_t next_row_ = 0;
   std::optional<IdFileReader> id_reader_;
@@ -208,7 +231,10 @@ proto::LabelHeader Snapshot::make_label_header() const {
 }
 
 void Snapshot::check_files() const {
-  for (const auto& partition : partitions_) partition->check_files();
+  const bool has_objects = std::ranges::any_of(
+      partitions_, [](const auto& partition) { return has_object_sources(partition->get_entry()); });
+  run_source_checks(context_, partitions_.size(), has_objects,
+                    [&](std::size_t index) { partitions_[index]->check_files(); });
 }
 
 void Snapshot::check_not_purged() const {

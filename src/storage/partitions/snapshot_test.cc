@@ -1,5 +1,5 @@
 // Reads from files in place, weights and skipped rows, and what reads cost.
-#include "storage/partitions/test_fixture.h"
+#include "storage/store/test_fixture.h"
 
 namespace coreset {
 namespace {

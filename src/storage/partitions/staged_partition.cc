@@ -9,16 +9,20 @@
 
 #include "base/bytes.h"
 #include "base/error.h"
+#include "base/object_uri.h"
 #include "base/parallel.h"
 #include "base/partition_digest.h"
-#include "base/tensor_layout.h"
+#include "formats/byte_checksum.h"
+#include "storage/partitions/dataset_schema.h"
 #include "storage/partitions/extent_scan.h"
 #include "storage/partitions/id_file.h"
 #include "storage/partitions/index_file.h"
 #include "storage/partitions/partition_entry.h"
+#include "storage/partitions/prefetcher.h"
 #include "storage/partitions/rounding_recorder.h"
 #include "storage/partitions/row_checksum.h"
 #include "storage/partitions/row_table.h"
+#include "storage/partitions/source_file.h"
 #include "storage/partitions/value_file.h"
 
 namespace coreset {
@@ -39,24 +43,11 @@ float validate_rows(MatrixView rows, std::string_view name, std::uint64_t first_
               name, first_row + index / rows.dimension, index % rows.dimension, *invalid);
 }
 
-proto::DatasetSchema make_schema(std::string_view name, std::size_t dimension, const RowReader* reader) {
-  check_argument(dimension >= 1 && dimension <= kMaxStoredDimension, "cannot ingest {}: dimension={}, expected 1 to {}",
-                 name, dimension, kMaxStoredDimension);
-  proto::DatasetSchema schema;
-  schema.set_dimension(static_cast<std::uint32_t>(dimension));
-  schema.set_id_type(0);
-  if (reader == nullptr) return schema;
-  schema.set_id_type(static_cast<std::uint32_t>(reader->get_id_type()));
-  schema.set_has_weights(reader->has_weights());
-  schema.set_vector_column(reader->get_vector_column_name());
-  schema.set_tensor_layout(reader->get_tensor_layout());
-  for (std::string& feature_name : reader->get_feature_names()) schema.add_feature_names(std::move(feature_name));
-  return schema;
-}
-
-auto list_directory_columns(const std::filesystem::path& path) {
-  return std::views::filter(path, [](const std::filesystem::path& name) { return name.native().contains('='); });
-}
+// What has been opened ahead of an input's turn.
+struct OpenedInput {
+  std::optional<proto::SourceFile> file;
+  std::unique_ptr<RowReader> reader;
+};
 
 class PartitionWriter {
  public:
@@ -71,13 +62,30 @@ class PartitionWriter {
         layout_(*result.entry.mutable_layout()),
         segment_rows_(segment_buffer) {}
 
-  void add_input(const IngestInput& input) {
+  void add_inputs(std::span<const IngestInput> inputs) {
+    const auto is_object = [](const IngestInput& input) { return is_object_uri(input.path); };
+    const bool has_objects = std::ranges::any_of(inputs, is_object);
+    Prefetcher<OpenedInput> opened(context_.runtime, inputs.size(), [&](std::size_t index) -> OpenedInput {
+      if (!is_object(inputs[index])) return {};
+      const proto::SourceFile file = describe_source_file(context_.get_file_system(), inputs[index].path);
+      return {file, file.size_bytes() <= kMaxPrefetchedSizeBytes ? inputs[index].open_reader() : nullptr};
+    });
+    for (const IngestInput& input : inputs) add_input(input, has_objects ? opened.take_next() : OpenedInput());
+    if (!has_objects) return;
+    run_source_checks(context_, inputs.size(), has_objects, [&](std::size_t index) {
+      const IngestInput& input = inputs[index];
+      if (is_object(input))
+        check_unchanged(input.name, input.path, get_source_file(layout_.extents(static_cast<int>(index))));
+    });
+  }
+
+  void add_input(const IngestInput& input, OpenedInput opened) {
     check_not_cancelled();
     proto::Extent& extent = *layout_.add_extents();
     extent.set_name(input.name);
     row_term_sum_ = 0;
     const RowSetHash earlier = row_set_hash_;
-    input.open_reader ? add_file(input, extent) : add_generator(input, extent);
+    input.open_reader ? add_file(input, std::move(opened), extent) : add_generator(input, extent);
     extent.set_row_set_checksum(row_set_hash_.lanes[0] - earlier.lanes[0]);
     extent.set_feature_set_checksum(row_set_hash_.feature_lane - earlier.feature_lane);
     extent.set_float32_set_checksum(row_set_hash_.float32_lane - earlier.float32_lane);
@@ -90,6 +98,7 @@ class PartitionWriter {
     if (position_writer_) position_writer_->finish_file();
     if (!layout_.has_weights()) entry_.set_total_weight(static_cast<double>(entry_.row_count()));
     *layout_.mutable_reader_options() = encode_reader_options(options_.reader, options_.should_register);
+    layout_.set_table_id(options_.table_id);
     entry_.set_float32_digest(compute_partition_digest(layout_));
     std::string source_bytes = entry_.float32_digest();
     append_value(source_bytes, rounded_term_sum_);
@@ -117,7 +126,7 @@ class PartitionWriter {
   }
 
   void check_unchanged(std::string_view name, const std::filesystem::path& path, const proto::SourceFile& file) const {
-    check_argument(context_.get_file_system().open_file(path)->get_status() == get_recorded_status(file),
+    check_argument(read_source_status(context_.get_file_system(), path) == get_recorded_status(file),
                    "cannot ingest {}: the file changed while it was read; retry once it is complete", name);
   }
 
@@ -130,17 +139,20 @@ class PartitionWriter {
     append_rows(extent, source->get_row_count(), std::bind_front(&ExtentReader::read_range, &reader));
   }
 
-  void add_file(const IngestInput& input, proto::Extent& extent) {
+  void add_file(const IngestInput& input, OpenedInput opened, proto::Extent& extent) {
     FileSystem& file_system = context_.get_file_system();
     const bool is_stream = input.path.empty();
-    proto::SourceFile file = is_stream ? proto::SourceFile() : describe_source_file(file_system, input.path);
-    const std::unique_ptr<RowReader> reader = input.open_reader();
-    const std::optional<FlatLayout> flat_layout = is_stream ? std::nullopt : reader->get_flat_layout();
+    if (!opened.file && !is_stream) opened.file = describe_source_file(file_system, input.path);
+    proto::SourceFile file = opened.file.value_or(proto::SourceFile());
+    const std::unique_ptr<RowReader> reader = opened.reader ? std::move(opened.reader) : input.open_reader();
+    const bool is_object = is_object_uri(input.path);
+    const std::optional<FlatLayout> flat_layout = is_stream || is_object ? std::nullopt : reader->get_flat_layout();
     const auto group_sizes = reader->get_row_group_sizes();
     if (!is_stream) *extent.mutable_source() = file;
     if (flat_layout) {
       file.set_offset_bytes(flat_layout->offset_bytes);
       file.set_row_stride_bytes(flat_layout->row_stride_bytes);
+      file.set_value_type(static_cast<std::uint32_t>(flat_layout->value_type));
     } else if (group_sizes) {
       for (std::uint64_t end = 0; const std::uint64_t size : *group_sizes) file.add_row_group_ends(end += size);
     }
@@ -148,29 +160,36 @@ class PartitionWriter {
 
     if (!flat_layout) {
       add_batches(*reader, extent);
-      if (!is_stream) extent.set_byte_checksum(compute_byte_checksum(*file_system.open_file(input.path)));
+      // An object's version follows from its bytes, which need not be fetched again.
+      if (!is_stream)
+        extent.set_byte_checksum(is_object ? file.inode()
+                                           : compute_byte_checksum(*file_system.open_file(input.path), *reader));
     } else if (flat_layout->row_count > 0) {
       begin_extent(extent, make_schema(input.name, reader->get_dimension(), reader.get()));
       // Only the reader can validate the bytes between the rows.
-      const bool has_gaps = file.row_stride_bytes() != reader->get_dimension() * sizeof(float);
+      const bool has_gaps =
+          file.row_stride_bytes() != reader->get_dimension() * get_value_size_bytes(flat_layout->value_type);
       for (RowBatch batch; has_gaps && reader->read_batch(batch);) check_not_cancelled();
-      const ExtentReader rows(file_system.open_file(file.path()), file.offset_bytes(), file.row_stride_bytes());
+      const ExtentReader rows(file_system.open_file(file.path()), file);
       append_rows(extent, flat_layout->row_count, std::bind_front(&ExtentReader::read_range, &rows));
     }
-    if (!is_stream) check_unchanged(input.name, input.path, file);
+    if (!is_stream && !is_object) check_unchanged(input.name, input.path, file);
     if (extent.row_count() == 0) extent.clear_storage();
     if (extent.has_registered()) extent.clear_source();
     add_reader_totals(input.name, *reader);
   }
 
-  [[nodiscard]] std::uint64_t compute_byte_checksum(File& file) const {
-    constexpr std::uint64_t kBlockSizeBytes = 1 << 18;
+  [[nodiscard]] std::uint64_t compute_byte_checksum(File& file, const RowReader& reader) const {
     const std::uint64_t size_bytes = file.get_status().size_bytes;
-    std::vector<std::uint64_t> checksums((size_bytes + kBlockSizeBytes - 1) / kBlockSizeBytes);
+    std::vector<std::uint64_t> checksums((size_bytes + kByteChecksumBlockSizeBytes - 1) / kByteChecksumBlockSizeBytes);
     run_parallel_in_order(checksums.size(), checksums.size(), [&](std::size_t index, std::size_t /*worker_index*/) {
       check_not_cancelled();
-      const std::uint64_t offset_bytes = index * kBlockSizeBytes;
-      Buffer<char> block(std::min(kBlockSizeBytes, size_bytes - offset_bytes));
+      if (const auto checksum = reader.find_block_checksum(index)) {
+        checksums[index] = *checksum;
+        return;
+      }
+      const std::uint64_t offset_bytes = index * kByteChecksumBlockSizeBytes;
+      Buffer<char> block(std::min(kByteChecksumBlockSizeBytes, size_bytes - offset_bytes));
       file.read_at(offset_bytes, block);
       checksums[index] = compute_checksum(block);
     });
@@ -201,6 +220,7 @@ class PartitionWriter {
       layout_.set_dimension(schema.dimension());
       layout_.set_id_type(schema.id_type());
       layout_.set_has_weights(schema.has_weights());
+      layout_.set_allows_narrow_index(true);
       if (segment_rows_.get_dimension() != schema.dimension()) {
         segment_rows_ = Matrix(context_.get_segment_size(schema.dimension()), schema.dimension());
       }
@@ -208,11 +228,8 @@ class PartitionWriter {
       start_index();
     }
     if (extent.storage_case() != proto::Extent::STORAGE_NOT_SET) return;
-    if (!row_file_) {
-      row_file_ = context_.get_file_system().create_file(get_path(kRowExtension));
-      row_file_->write_at(0, kRowFileHeader);
-    }
-    extent.set_copy_offset_bytes(row_file_size_bytes_);
+    if (!row_file_) row_file_.emplace(context_.get_file_system().create_file(get_path(kRowExtension)), layout_);
+    extent.set_copy_offset_bytes(row_file_->get_end_offset());
   }
 
   void add_batches(RowReader& reader, proto::Extent& extent) {
@@ -285,9 +302,7 @@ class PartitionWriter {
       for (std::size_t row = 0; row < rows.row_count; ++row)
         row_checksums_[first_row % row_checksums_.size() + row] = compute_checksum(rows.get_row(row));
       const proto::Extent& extent = layout_.extents(static_cast<int>(range.extent_index));
-      if (!extent.has_copy_offset_bytes()) return;
-      row_file_->write_at(extent.copy_offset_bytes() + range.first_row * rows.dimension * sizeof(float),
-                          view_bytes(rows.get_values()));
+      if (extent.has_copy_offset_bytes()) row_file_.value().replace_rows(extent, range.first_row, rows);
     };
     scan_segments(rewrite_chunk, [&](std::uint64_t first_row, MatrixView rows) {
       index_writer_->add_segment(rows, std::span(row_checksums_).first(rows.row_count),
@@ -324,13 +339,12 @@ class PartitionWriter {
                    const RowBatch& batch = {}, std::span<const double> errors = {}) {
     const bool is_whole_input = batch.rows.get_row_count() == 0;
     const std::size_t chunk_row_count = get_chunk_row_count(layout_.dimension());
-    const std::size_t row_size_bytes = layout_.dimension() * sizeof(float);
     for (std::uint64_t first_row = 0; first_row < row_count;) {
       const std::size_t count = std::min(row_count - first_row, segment_rows_.get_row_count() - buffered_row_count_);
       const MutableMatrixView rows = segment_rows_.get_mutable_view().slice_rows(buffered_row_count_, count);
       const std::span<std::uint64_t> checksums = std::span(row_checksums_).subspan(buffered_row_count_, count);
       std::vector<float> magnitudes((count + chunk_row_count - 1) / chunk_row_count);
-      run_parallel_in_order(magnitudes.size(), magnitudes.size(), [&](std::size_t index, std::size_t /*worker_index*/) {
+      const auto fill_chunk = [&](std::size_t index) {
         check_not_cancelled();
         const std::size_t begin = index * chunk_row_count;
         const MutableMatrixView chunk = rows.slice_rows(begin, std::min(chunk_row_count, count - begin));
@@ -338,12 +352,14 @@ class PartitionWriter {
         magnitudes[index] = validate_rows(chunk, extent.name(), extent.row_count() + begin);
         for (std::size_t row = 0; row < chunk.row_count; ++row)
           checksums[begin + row] = compute_checksum(chunk.get_row(row));
-        if (extent.has_copy_offset_bytes()) {
-          row_file_->write_at(row_file_size_bytes_ + begin * row_size_bytes, view_bytes(chunk.get_values()));
-        }
         count_rows_(chunk.row_count, is_whole_input ? row_count : 0);
-      });
-      if (extent.has_copy_offset_bytes()) row_file_size_bytes_ += count * row_size_bytes;
+      };
+      if (extent.has_copy_offset_bytes()) {
+        row_file_.value().append_rows(rows, fill_chunk);
+      } else {
+        run_parallel_in_order(magnitudes.size(), magnitudes.size(),
+                              [&](std::size_t index, std::size_t /*worker_index*/) { fill_chunk(index); });
+      }
       row_term_sum_ += sum_row_terms(checksums, extent.row_count());
       hash_source_rows(checksums, first_row, batch, errors);
       entry_.set_max_magnitude(std::max(entry_.max_magnitude(), std::ranges::max(magnitudes)));
@@ -400,8 +416,7 @@ class PartitionWriter {
   std::optional<RoundingRecorder> rounding_;
   std::unique_ptr<File> index_file_;
   std::unique_ptr<IndexFileWriter> index_writer_;
-  std::unique_ptr<File> row_file_;
-  std::uint64_t row_file_size_bytes_ = kRowFileDataOffset;
+  std::optional<RowFileWriter> row_file_;
   std::optional<IdFileWriter> id_writer_;
   std::optional<ValueFileWriter> weight_writer_;
   std::optional<ValueFileWriter> position_writer_;
@@ -419,64 +434,9 @@ StagedPartition stage_partition(const StoreContext& context, const IngestOptions
   const bool is_generated =
       std::ranges::all_of(partition.inputs, [](const IngestInput& input) { return input.open_reader == nullptr; });
   PartitionWriter writer(context, options, count_rows, is_generated, segment_buffer, result);
-  for (const IngestInput& input : partition.inputs) writer.add_input(input);
+  writer.add_inputs(partition.inputs);
   writer.finish_partition();
   return result;
-}
-
-void merge_schema(const proto::DatasetSchema& added, std::string_view input_name, std::string_view dataset,
-                  proto::DatasetSchema& schema) {
-  constexpr std::array<std::string_view, 3> kIdColumns{"no ID column", "an integer ID column", "a string ID column"};
-  const auto check_match = [&](bool is_equal, const std::string& difference, std::string_view remedy) {
-    check_argument(is_equal, "cannot ingest {}: {} as in the other rows of dataset={:?}; {}", input_name, difference,
-                   dataset, remedy);
-  };
-  if (!added.has_id_type()) return;
-  if (schema.dimension() == 0) schema.set_dimension(added.dimension());
-  check_match(added.dimension() == schema.dimension(),
-              fmt::format("dimension={}, expected {}", added.dimension(), schema.dimension()),
-              "another dimension needs another dataset");
-  if (!schema.has_id_type()) {
-    schema.set_id_type(added.id_type());
-    schema.set_has_weights(added.has_weights());
-  }
-  check_match(added.id_type() == schema.id_type(),
-              fmt::format("it has {}, expected {}", kIdColumns.at(added.id_type()), kIdColumns.at(schema.id_type())),
-              "check --id-column");
-  check_match(added.has_weights() == schema.has_weights(),
-              added.has_weights() ? "it has a weight column, expected none" : "it has no weight column, expected one",
-              "check --weight-column");
-  if (schema.vector_column().empty()) schema.set_vector_column(added.vector_column());
-  check_match(added.vector_column().empty() || added.vector_column() == schema.vector_column(),
-              fmt::format("the vector column is {:?}, expected {:?}", added.vector_column(), schema.vector_column()),
-              "check --feature-columns");
-  const std::string tensor_mismatch = describe_tensor_mismatch(added.tensor_layout(), schema.tensor_layout());
-  check_match(tensor_mismatch.empty(), tensor_mismatch, "transpose them");
-  schema.set_tensor_layout(merge_tensor_layouts(schema.tensor_layout(), added.tensor_layout()));
-  if (schema.feature_names().empty()) {
-    *schema.mutable_feature_names() = added.feature_names();
-    schema.set_feature_name_checksum(compute_feature_name_checksum(schema));
-  }
-  const auto [actual, expected] = std::ranges::mismatch(added.feature_names(), schema.feature_names());
-  if (actual == added.feature_names().end() || expected == schema.feature_names().end()) return;
-  check_match(false,
-              fmt::format("feature column {} is {:?}, expected {:?}", actual - added.feature_names().begin(), *actual,
-                          *expected),
-              "list the columns in the dataset's order with --feature-columns");
-}
-
-proto::SourceFile describe_source_file(FileSystem& file_system, const std::filesystem::path& path) {
-  // A symbolic link may be redirected later. But readers take columns from key=value directories, so those must stay.
-  const std::filesystem::path resolved = file_system.resolve_path(path);
-  const std::filesystem::path given = std::filesystem::absolute(path);
-  const bool has_same_columns = std::ranges::equal(list_directory_columns(resolved), list_directory_columns(given));
-  const FileStatus status = file_system.open_file(resolved)->get_status();
-  proto::SourceFile file;
-  file.set_path(has_same_columns && resolved.extension() == given.extension() ? resolved.native() : given.native());
-  file.set_size_bytes(status.size_bytes);
-  file.set_inode(status.inode);
-  file.set_change_time_ns(status.change_time_ns);
-  return file;
 }
 
 }  // namespace coreset

@@ -33,17 +33,4 @@ StagedPartition stage_partition(const StoreContext& context, const IngestOptions
                                 const proto::DatasetSchema& expected_schema, const RowCounter& count_rows,
                                 Matrix& segment_buffer);
 
-// Adds to `schema` what `added` defines and it does not. Throws kInvalidArgument, naming `input_name`, if they
-// contradict each other. A schema without an ID type constrains only the dimension.
-void merge_schema(const proto::DatasetSchema& added, std::string_view input_name, std::string_view dataset,
-                  proto::DatasetSchema& schema);
-
-// Returns the file's absolute path and its status.
-proto::SourceFile describe_source_file(FileSystem& file_system, const std::filesystem::path& path);
-
-// Returns the input file, whose path is empty for a stream and for generated rows.
-inline const proto::SourceFile& get_source_file(const proto::Extent& extent) {
-  return extent.has_registered() ? extent.registered() : extent.source();
-}
-
 }  // namespace coreset

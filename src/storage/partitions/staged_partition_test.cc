@@ -2,7 +2,7 @@
 
 #include "storage/partitions/object_files.h"
 #include "storage/partitions/stored_partition.h"
-#include "storage/partitions/test_fixture.h"
+#include "storage/store/test_fixture.h"
 
 namespace coreset {
 namespace {

@@ -73,7 +73,7 @@ void StoredPartition::report_changed_rows(std::uint64_t first_row, std::size_t r
 
 void StoredPartition::check_files() const {
   const auto& extents = entry_.layout().extents();
-  run_parallel_in_order(extents.size(), extents.size(), [&](std::size_t index, std::size_t /*worker_index*/) {
+  run_source_checks(context_, extents.size(), has_object_sources(entry_), [&](std::size_t index) {
     if (table_.get_extent(index).has_registered()) check_registered_file(index);
   });
   const auto last_copied = std::ranges::find_last_if(extents, &proto::Extent::has_copy_offset_bytes);
@@ -84,19 +84,22 @@ void StoredPartition::check_row_file(std::size_t extent_index) const {
   const proto::Extent& extent = table_.get_extent(extent_index);
   const std::unique_ptr<File> file = table_.open_row_file(extent_index);
   const std::uint64_t size_bytes = file->get_status().size_bytes;
+  const ValueType type = get_copied_value_type(entry_.layout());
+  const std::string_view expected_header = get_row_file_header(type);
   const std::uint64_t expected_size_bytes =
-      extent.copy_offset_bytes() + extent.row_count() * table_.get_dimension() * sizeof(float);
-  std::string header(kRowFileHeader.size(), '\0');
+      extent.copy_offset_bytes() + extent.row_count() * table_.get_dimension() * get_value_size_bytes(type);
+  std::string header(expected_header.size(), '\0');
   file->read_at(0, header);
-  if (size_bytes < expected_size_bytes || header != kRowFileHeader) {
+  if (size_bytes < expected_size_bytes || header != expected_header) {
     throw Error(ErrorCode::kDataLoss, "{} has size_bytes={} and format={:?}, expected {} and {:?}; {}",
-                table_.describe_extent(extent_index), size_bytes, header, expected_size_bytes, kRowFileHeader, kRemedy);
+                table_.describe_extent(extent_index), size_bytes, header, expected_size_bytes, expected_header,
+                kRemedy);
   }
 }
 
 void StoredPartition::check_registered_file(std::size_t extent_index) const {
   const proto::SourceFile& file = table_.get_extent(extent_index).registered();
-  const FileStatus status = open_registered_file(context_.get_file_system(), file)->get_status();
+  const FileStatus status = read_registered_status(context_.get_file_system(), file);
   if (status == get_recorded_status(file)) return;
   if (status.size_bytes != file.size_bytes()) {
     report_changed_file(file, fmt::format("size_bytes={}, expected {}", status.size_bytes, file.size_bytes()));

@@ -41,6 +41,24 @@ class CatalogOptions:
     full_disks: bool = False  # Mounts a tmpfs for each disk, which needs CAP_SYS_ADMIN.
 
 
+def repeat_steps(steps: list[Callable[[], None]], stop_event: threading.Event, seconds: float) -> None:
+    """Repeats each step on its own thread, and sets `stop_event` after `seconds` or at the first exception."""
+
+    def repeat_step(run_step: Callable[[], None]) -> None:
+        try:
+            while not stop_event.is_set():
+                run_step()
+        finally:
+            stop_event.set()
+
+    with ThreadPoolExecutor(len(steps)) as executor:
+        tasks = [executor.submit(repeat_step, step) for step in steps]
+        stop_event.wait(seconds)
+        stop_event.set()
+        for task in tasks:
+            task.result()
+
+
 class CatalogRun:
     """The clients and the fault drivers of one running cluster."""
 
@@ -67,13 +85,6 @@ class CatalogRun:
     def run_clients(self, seconds: float, fault_interval_seconds: float) -> None:
         stop_event = threading.Event()
 
-        def repeat_step(run_step: Callable[[], None]) -> None:
-            try:
-                while not stop_event.is_set():
-                    run_step()
-            finally:
-                stop_event.set()
-
         def run_job_step(client: CatalogJobClient) -> None:
             client.run_random_step(get_current_dataset(self.intents))
 
@@ -86,12 +97,7 @@ class CatalogRun:
         for _ in range(PROCESS_FAULT_DRIVER_COUNT):
             driver = ProcessFaultDriver(self.cluster, self._database, self.history, self.make_random())
             steps.append(partial(driver.run, stop_event.is_set, fault_interval_seconds))
-        with ThreadPoolExecutor(len(steps)) as executor:
-            tasks = [executor.submit(repeat_step, step) for step in steps]
-            stop_event.wait(seconds)
-            stop_event.set()
-            for task in tasks:
-                task.result()
+        repeat_steps(steps, stop_event, seconds)
 
     def audit_cluster(self, datasets: list[str]) -> None:
         """Runs after all faults: purges must arrive, jobs must finish, and then only current rows may remain."""

@@ -87,9 +87,20 @@ class StorageFaultDriver:
         action = random.choice(["roll_back", "erase", "fill"], p=[0.4, 0.15, 0.45])
         if action != "fill":
             self.restore_backup(str(random.choice(list(self._hosts))), random, should_erase=action == "erase")
-        elif self._has_small_disks:
+        else:
+            self.fill_random_disk(random)
+
+    def fill_random_disk(self, random: np.random.Generator) -> None:
+        """Does nothing outside `mount_small_disks`."""
+        if self._has_small_disks:
             name = str(random.choice([*self._hosts, *self._hosts, *self._member_relays]))
             self._fill_disk(name, random.uniform(1, MAX_FAULT_SECONDS))
+
+    def empty_live_disk(self, holder: str) -> None:
+        """Removes the holder's files without a restart of its daemon."""
+        with self._stop_processes(holder, "erase"):
+            replace_files(self._directories[holder], None)
+            self._cluster.resume_node(holder)
 
     def damage_random_replica(self, random: np.random.Generator) -> None:
         """Waits until the earlier damage is repaired, so that the history stays within the fault limit."""
@@ -114,7 +125,7 @@ class StorageFaultDriver:
         if name != JOB_STORE:
             with self._stop_processes(name, "back_up") as processes:
                 shutil.copytree(self._directories[name], path)
-                self._cluster.send_signal(name, signal.SIGCONT)
+                self._cluster.resume_node(name)
                 for process in processes:
                     process.send_signal(signal.SIGCONT)
         elif self._database:

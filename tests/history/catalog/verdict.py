@@ -34,8 +34,6 @@ def select_timeline(timelines: list[Timeline]) -> tuple[Timeline, list[Violation
 
 
 def check_node_exits(record: Record) -> Iterator[Violation]:
-    if not record.get_operations("versions"):
-        yield Violation("audit_ends", "the history has no complete audit")
     for exits in record.get_operations("node_exits"):
         for name, exit_count in exits.result.items():
             targets = [name, *([JOB_STORE] if name.startswith("coordinator") else [])]
@@ -45,6 +43,8 @@ def check_node_exits(record: Record) -> Iterator[Violation]:
 
 def check_record(record: Record) -> Verdict:
     violations = [*check_node_exits(record), *check_final_files(record)]
+    if not record.get_operations("versions"):
+        violations.append(Violation("audit_ends", "the history has no complete audit"))
     timelines = {}
     for dataset in sorted({listing.arguments["dataset"] for listing in record.get_operations("listing")}):
         for site in SITES:
@@ -56,6 +56,14 @@ def check_record(record: Record) -> Verdict:
             violations += [Violation(item.rule, f"dataset={dataset}, site={site}: {item.message}") for item in found]
     violations += check_jobs(record, timelines)
     return Verdict(list(dict.fromkeys(violations)), summarize_record(record, list(timelines.values())))
+
+
+def count_faults(record: Record) -> Counter[str]:
+    return Counter(
+        f"{fault.arguments['action']} {fault.arguments['role']}"
+        for fault in record.list_faults(0, float("inf"))
+        if fault.arguments["action"] != "back_up" and fault.arguments["role"] != "setup"
+    )
 
 
 def summarize_record(record: Record, timelines: list[Timeline]) -> Json:
@@ -72,9 +80,5 @@ def summarize_record(record: Record, timelines: list[Timeline]) -> Json:
         "search_count": len(record.get_operations("search")),
         "job_count": len(record.jobs),
         "done_job_count": sum(bool(job.results) for job in record.jobs.values()),
-        "faults": Counter(
-            f"{fault.arguments['action']} {fault.arguments['role']}"
-            for fault in record.list_faults(0, float("inf"))
-            if fault.arguments["action"] != "back_up" and fault.arguments["role"] != "setup"
-        ),
+        "faults": count_faults(record),
     }

@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "storage/partitions/test_fixture.h"
+#include "storage/store/test_fixture.h"
 
 namespace coreset {
 namespace {

@@ -1,0 +1,177 @@
+# Bugs: catalog, partitions and copies
+
+| Entry | Subject |
+|---|---|
+| [0600](0600-order-of-commands.md) | The order of commands across a site's holders |
+| [0601](0601-append-replaced-an-append.md) | An append at a second holder replaced another |
+| [0602](0602-keyed-retry-dropped-a-partition.md) | A repeated `--replace --key` dropped another holder's partition |
+| [0603](0603-stale-duplicate.md) | An ingest was ignored as the duplicate of a stale partition |
+| [0604](0604-late-retry-without-a-key.md) | A late retry without a key undid a replacement |
+| [0605](0605-restore-with-a-replica.md) | A restore of the job store deleted a replicated site's newer partitions |
+| [0606](0606-restored-purge.md) | A restored purge erased rows that were ingested again |
+| [0607](0607-second-restore-of-a-site.md) | A site's second restore refused a rerun |
+| [0608](0608-interrupted-command-recorded-late.md) | A killed command took effect over a later one |
+| [0609](0609-interrupted-ingest-blocked-others.md) | An interrupted ingest after an accepted loss blocked all others |
+| [0610](0610-acceptance-and-other-holders.md) | `site-accept` misjudged a site's other holders |
+| [0611](0611-acceptance-with-an-unmounted-volume.md) | `site-accept` dropped a partition whose registered file was only away |
+| [0612](0612-retirement-purge.md) | `site-retire --purge` left rows |
+| [0613](0613-purge-after-a-move.md) | A purge never reached a replica after its site had moved |
+| [0614](0614-purge-of-a-lost-partition.md) | A purge did not know a lost partition |
+| [0615](0615-older-store-collected-pins.md) | An ingest against an older job store deleted pinned rows |
+| [0616](0616-late-commit-of-a-first-record.md) | A site's first ingest failed after a stalled commit |
+| [0618](0618-damaged-catalog-entry.md) | One damaged catalog entry stopped its whole dataset |
+| [0619](0619-retries-that-equal-new-commands.md) | Open: two retries that equal a new command |
+| [0620](0620-drop-of-format-2-replayed-too-late.md) | A restore replayed an old drop after a later ingest |
+| [0621](0621-converted-catalog-without-orders.md) | After an upgrade, any older contents replaced a partition |
+| [0622](0622-purge-on-no-disk.md) | A restore undid a purge that had changed no partition |
+| [0623](0623-key-known-to-one-holder.md) | A late copy with the original key brought back purged rows |
+| [0624](0624-keyed-append-after-a-copy.md) | A keyed append doubled the rows that the holder had copied without the key |
+| [0625](0625-replica-refused-after-a-schema-change.md) | A replica kept purged rows after the columns had changed |
+| [0626](0626-purge-of-a-dropped-append.md) | A purge did not know a dropped append |
+| [0627](0627-job-waits-for-an-accepted-loss.md) | Jobs waited for a partition whose loss was accepted |
+| [0628](0628-purge-misses-an-interrupted-ingest.md) | A purge left the rows of an ingest that was killed at another holder |
+| [0629](0629-unknown-replica-restores-column-names.md) | A replica brought back corrected column names after an upgrade or a restore |
+| [0630](0630-acceptance-refused-after-a-schema-change.md) | Open: after a change of the schema, the sequence of the acceptances matters |
+| [0640](0640-restored-retirement.md) | A restored retirement deleted the rows of a site that had returned |
+| [0641](0641-holders-that-a-job-did-not-ask.md) | A job after a restore omitted the rows of holders that it did not ask |
+| [0642](0642-undetected-rollbacks.md) | Rollbacks of the job store went undetected |
+| [0643](0643-repeated-restores.md) | A second restore, and an empty store, went undetected |
+| [0644](0644-partition-missing-without-bounds.md) | A job without bounds was done although a site lacked a day |
+| [0645](0645-second-pin.md) | A repeated pin step left a second pin |
+| [0646](0646-holder-that-missed-drops.md) | A holder that missed two drops could not serve a job pinned between them |
+| [0661](0661-backup-of-a-discarded-disk.md) | A site's backup was reported as a restore of the job store |
+| [0662](0662-open-rollback-evidence.md) | An unfinished pin step erased the evidence of a rollback |
+| [0663](0663-late-replica-after-a-drop.md) | A late replica could not serve a job after a drop |
+| [0664](0664-open-late-replica-with-later-partitions.md) | A late replica that already had a later partition could not serve a job |
+| [0813](0813-unreadable-commit-file.md) | A coordinator without free descriptors reported a restore |
+| [0828](0828-late-replica-was-never-used.md) | A job never used a replica that ingested its rows after the selection |
+| [0851](0851-corrected-column-names.md) | An ingest that corrected column names was acknowledged and ignored |
+| [0852](0852-repair-of-damaged-rows.md) | The documented remedies did not always repair a damaged row |
+| [0853](0853-file-rows-of-upgraded-data.md) | Labels of upgraded rows had a wrong file_row |
+| [0855](0855-purge-revoked-upgraded-versions.md) | Any purge revoked every version from before the upgrade |
+| [0856](0856-purge-missed-reused-version.md) | A purge did not list a job whose version number was reused |
+| [0857](0857-reservation-after-retirement.md) | A killed ingest's reservation outlived its site |
+| [0858](0858-acceptance-against-outdated-sites.md) | A restore could not be completed after the columns had changed |
+| [0859](0859-drop-on-a-full-disk.md) | A drop failed on a full disk |
+| [0881](0881-rerun-preferred-a-missing-file.md) | A rerun preferred a missing registered file to its copy |
+| [0900](0900-holders-that-a-backup-lacks.md) | After a restore, jobs omitted the rows of a returned site or of a new replica |
+| [0901](0901-acceptance-during-pin-step.md) | A job omitted rows that were accepted during its pin step |
+| [0906](0906-replica-of-a-removed-site.md) | After a restore, jobs omitted a site that only a replica served |
+| [0907](0907-open-replicas-at-excluded-nodes.md) | After a restore, a job omitted a newer replica at the node of an excluded or retired site |
+| [0908](0908-open-new-dataset-after-restore.md) | After a restore, the first job of a new dataset needed every node |
+| [0909](0909-node-required-for-retired-replica.md) | After a restore, a dead node blocked jobs although a replica had its rows |
+| [0910](0910-damaged-catalog-keys.md) | A damaged key column hid a site's rows, or a purged job |
+| [0911](0911-column-names-at-other-holders.md) | A copy erased a site's column names, and a new disk's names were ignored |
+| [0912](0912-append-repeated-under-another-name.md) | A killed append that was repeated at another holder counted twice |
+| [0913](0913-acceptance-of-a-reused-name.md) | An acceptance stayed refused after a restore and a disk's rollback |
+| [0914](0914-replica-of-a-removed-node.md) | No command could name a site whose own node was removed |
+| [0915](0915-retirement-lost-by-a-restore.md) | A restore lost a retirement's purge |
+| [0916](0916-damaged-copy-preferred.md) | A rerun read a damaged copy of a partition beside an intact one |
+| [0917](0917-clock-stepped-back.md) | After the coordinator's clock stepped back, a killed ingest undid a purge |
+| [0953](0953-purge-after-a-lost-manifest.md) | A purge left labels after a lost manifest |
+| [0954](0954-purge-of-a-replica-without-a-token.md) | A purge never reached a replica that was ingested with the API token |
+| [0975](0975-return-of-a-retired-site.md) | A retired site returned with only the rows of the holder that was accepted first |
+| [0976](0976-acceptance-at-a-rebuilt-entry.md) | A restore lost rows at a site whose catalog entry was once damaged |
+| [0977](0977-repair-of-a-site-without-partitions.md) | The repair of a site without partitions returned purged rows |
+| [0978](0978-purge-after-a-conversion.md) | A purge missed the same rows in replaced appends |
+| [0979](0979-retirement-after-an-undone-drop.md) | A retired site returned without a partition whose drop had been undone |
+| [0980](0980-unchecked-rows-of-a-returned-site.md) | `site-accept` returned a stopped replica's rows unchecked, and printed 0 rows |
+| [0981](0981-retirement-purge-and-an-interrupted-ingest.md) | The rows of a killed ingest survived `site-retire --purge` |
+| [0982](0982-lost-rows-ingested-after-a-repair.md) | A restore at a repaired entry dropped lost rows that were ingested again |
+| [0983](0983-purge-of-an-unnamed-partition.md) | The purge of an unnamed partition missed replaced appends with the same file |
+| [0984](0984-purge-of-a-partition-that-the-backup-lacks.md) | After a restore, the purge of a converted partition missed its replaced append |
+| [0985](0985-commit-file-read-error.md) | A read error on `FILE.commits` counted as a restore |
+| [0987](0987-replica-of-a-removed-site.md) | After a restore, the replica of a removed site blocked jobs |
+| [0990](0990-purge-misses-a-replica-that-the-backup-lacks.md) | A purge missed an interrupted first ingest that a restored backup lacks |
+| [0991](0991-purge-of-appends-from-job-store-2.md) | A purge missed some replaced appends without IDs from job store version 2 |
+| [0992](0992-purge-completed-an-unrelated-ingest.md) | The purge of another partition completed a replica's interrupted first ingest |
+| [0993](0993-interrupted-replacement-at-a-rebuilt-entry.md) | The repair of a site's entry applied half of an interrupted replacement |
+| [0994](0994-schema-of-a-site-retired-before-the-upgrade.md) | A site that was retired under job store version 2 returned without a schema |
+| [0995](0995-replaced-append-at-a-rebuilt-entry.md) | At a damaged entry, `site-accept` was refused at a holder with a replaced append |
+| [0996](0996-purge-misses-an-interrupted-append.md) | A purge missed an interrupted append of the same file |
+| [1020](1020-purge-behind-an-unrecordable-command.md) | An interrupted command kept purges from a replica without write permission |
+| [1021](1021-repeated-append-counted-twice-after-a-restore.md) | After a restore, an interrupted append and its repetition counted twice |
+| [1040](1040-restore-undid-a-retirement.md) | Open: a restore undoes a later retirement that no holder has followed |
+| [1060](1060-many-pending-drops-at-a-replica.md) | A replica with over 512 bytes of names to drop could not serve a job |
+| [1061](1061-copy-that-overlaps-an-ingest.md) | A holder's copy undid an ingest that it overlapped |
+| [1062](1062-missing-file-beside-a-late-replica.md) | A job failed on a missing file although a late replica had its rows |
+| [1063](1063-acceptance-revoked-retained-rows.md) | An accepted loss revoked jobs whose rows a replica retained |
+| [1064](1064-replacement-spared-a-concurrent-copy.md) | A replacement spared a partition that a replica copied meanwhile |
+| [1080](1080-late-copy-of-a-keyed-directory.md) | A lagging replica's keyed directory ingest undid a replacement |
+| [1083](1083-open-key-reused-for-other-rows.md) | A used key was accepted for other rows at another holder |
+| [1100](1100-file-search-during-a-checkpoint.md) | A test of erasure missed bytes during a checkpoint |
+| [1112](1112-dropped-mistake-at-one-site.md) | A dropped mistaken name blocked `assign --site --newest` |
+| [1140](1140-waiting-command-undid-a-later-one.md) | A command that waited for the lock undid a later purge |
+| [1141](1141-purge-of-a-file-read-with-other-options.md) | A purge missed an append that read the same file with other options |
+| [1142](1142-accepted-loss-forgot-keys.md) | An accepted loss forgot used keys |
+| [1143](1143-overlapping-replacements-lost-a-partition.md) | Two overlapping replacements lost a partition |
+| [1144](1144-copied-append-survived-a-replacement.md) | The copy of an append survived the replacement that it overlapped |
+| [1145](1145-renewed-order-undid-a-purge.md) | A renewed order undid a later purge |
+| [1146](1146-keyed-copy-with-an-expired-day.md) | A replica's keyed ingest was refused every night |
+| [1147](1147-refused-ingest-is-partly-applied.md) | An ingest that failed with `conflict` was partly applied |
+| [1161](1161-outdated-retirement-log.md) | An outdated retirement log retired or erased a site that had been accepted since |
+| [1162](1162-repeated-retirement-erased-nothing.md) | After a restore, a repeated retirement erased nothing at a holder with later ingests |
+| [1166](1166-restore-steps-retired-a-returned-site.md) | The restore steps deleted the rows of a site that had returned |
+| [1167](1167-ineffective-advice-after-a-restore.md) | After a restore, the advice of a refused `site-accept` had no effect |
+| [1180](1180-restore-replayed-a-command-that-had-lost.md) | A restore replayed a command that had lost to an ingest of unchanged rows |
+| [1181](1181-interrupted-append-displaced-an-acknowledged-one.md) | After a restore, an interrupted append displaced the acknowledged one with its name |
+| [1182](1182-copy-of-a-twice-appended-file.md) | A replica could not copy both appends of one file |
+| [1200](1200-repeated-lost-append-counted-twice.md) | A repeated lost append counted twice when its disk returned |
+| [1201](1201-restore-dropped-a-kept-partition.md) | A restore dropped a partition that a new key had kept |
+| [1202](1202-waiting-drop-undoes-a-keyed-ingest.md) | A waiting drop undid a later ingest of earlier contents |
+| [1203](1203-purge-matches-other-ids.md) | Open: a purge erases a replaced append with equal features and other IDs |
+| [1204](1204-restore-undoes-a-followed-purge.md) | A restore undid a retirement's purge that one holder had followed |
+| [1205](1205-waiting-ingest-undoes-a-local-purge.md) | A waiting ingest undid a later purge at its own holder |
+| [1206](1206-repeated-purge-with-an-omitted-day.md) | A keyed purge that had omitted a dropped day could not be repeated |
+| [1207](1207-reused-key-omitted-a-partition.md) | A used key with another input omitted a partition |
+| [1208](1208-second-restore-applies-an-interrupted-drop.md) | A second restore let an interrupted drop undo a later ingest |
+| [1220](1220-damaged-pin-reply-reported-a-restore.md) | A damaged site name in a pin's reply blocked every job |
+| [1221](1221-keys-from-before-the-upgrade.md) | A key from before the upgrade counted as new at other holders |
+| [1242](1242-purge-missed-an-older-disk.md) | A purge never reached a disk that was restored from an older copy |
+| [1328](1328-purge-with-an-unreadable-commit-file.md) | A stored purge refused no waiting job after a read error |
+| [1330](1330-second-restore-drops-a-kept-day.md) | A second restore dropped a day that a directory ingest had kept |
+| [1331](1331-late-retries-during-a-restore.md) | Two kinds of late retry undid an ingest during a restore |
+| [1332](1332-repair-undoes-a-replacement.md) | Open: a repair during a restore undoes an acknowledged replacement |
+| [1333](1333-recorded-retry-is-refused.md) | The retry of an interrupted ingest was recorded, and then refused |
+| [1340](1340-repair-repeats-an-old-purge.md) | A repair extended a purge of release 6a70870 to later rows |
+| [1341](1341-backup-applies-a-refused-replacement.md) | Open: a disk backup can still apply a refused replacement |
+| [1342](1342-repeated-rollback-discards-a-partition.md) | Accepting a disk backup discarded a partition that it held |
+| [1343](1343-spared-rows-refused-as-purged.md) | Rows that a purge spared were refused as purged |
+| [1345](1345-retry-beside-an-unknown-disk.md) | Open: during a restore, a late retry undoes the ingests of a disk that is accepted later |
+| [1380](1380-late-replacement-with-another-digest.md) | A late retry of `--replace` dropped later partitions |
+| [1381](1381-purge-missed-converted-ids.md) | A purge missed an append whose IDs changed their form |
+| [1382](1382-purge-missed-an-extended-digest.md) | A purge missed an append of the same rows in other files |
+| [1383](1383-late-retry-of-rows-without-ranges.md) | A late retry of an ingest from before the upgrade replaced newer rows |
+| [1400](1400-purge-of-another-name-erased-a-newer-disk.md) | A purge of another partition erased rows on a disk that was newer than the catalog |
+| [1401](1401-retry-during-a-restore.md) | A retry during a restore undid another holder's ingests |
+| [1402](1402-repair-after-a-lost-reservation.md) | A repair let an interrupted replacement drop a later ingest |
+| [1403](1403-repair-kept-a-revocation.md) | After a repair, a rerun on current rows was refused as purged |
+| [1404](1404-purged-copy-stayed-listed.md) | A holder stayed listed for a partition whose files a purge had removed |
+| [1405](1405-replacement-of-format-2-not-replayed.md) | Open: a restore returns rows that a replacement of release 6a70870 had removed |
+| [1406](1406-disk-restored-after-a-purge.md) | Open: a disk that is restored after a purge keeps the rows until its next command |
+| [1440](1440-retry-of-a-rolled-back-copy.md) | The retry of a rolled-back copy returned purged rows |
+| [1441](1441-keys-of-unnamed-ingests-after-an-upgrade.md) | A late copy with the key of an unnamed ingest from before the upgrade undid a removal |
+| [1442](1442-repair-after-an-upgrade.md) | After an upgrade, the repair of a damaged entry returned purged rows |
+| [1443](1443-backup-with-a-refused-version.md) | Accepting a disk backup applied part of a refused replacement |
+| [1482](1482-inferred-drop-on-a-diverged-disk.md) | Accepting a diverged disk deleted a partition at the replica |
+| [1483](1483-drop-overtaken-by-a-copy.md) | A drop succeeded although a concurrent copy kept its partition |
+| [1490](1490-daemon-start-acknowledged-an-ingest.md) | A daemon's start acknowledged a killed ingest |
+| [1493](1493-open-keyed-copy-omits-a-lost-day.md) | Open: a keyed copy omits a day that was lost before the upgrade |
+| [1496](1496-open-repeated-append-takes-a-pinned-name.md) | Open: the purge of a repeated append erases dropped rows that a job pins |
+| [1497](1497-open-retry-returns-a-purged-file.md) | Open: the keyed retry of an append of several files returns a purged one |
+| [1498](1498-open-false-refusals-of-keyed-retries.md) | Open: some keyed retries are refused with a false reason |
+| [1500](1500-ingests-wait-for-acceptances.md) | During a restore, a replicated site's ingests wait for its acceptances |
+| [1510](1510-retry-beside-a-removed-holder.md) | A retry undid the ingest of a holder outside the configuration |
+| [1511](1511-refusal-omitted-the-retirement.md) | A refusal during a restore omitted the site's retirement |
+| [1512](1512-open-accepted-site-without-an-ingest.md) | Open: jobs do not wait for an accepted site that never had an ingest |
+| [1513](1513-configured-holder-hid-a-rebuilt-entry.md) | Open: a disk backup applies a refused ingest during a restore and a repair |
+| [1540](1540-two-holders-used-one-key.md) | Two holders stored different rows under one key |
+| [1541](1541-retry-after-a-repeated-rollback.md) | A retry returned purged rows after `site-accept` had repeated a rollback |
+| [1542](1542-purge-missed-an-interrupted-replacement.md) | A purge missed an interrupted unnamed `--replace` of the same file |
+| [1543](1543-acceptance-kept-unlisted-purged-rows.md) | `site-accept` kept an older disk's interrupted ingest of a purged partition |
+| [1544](1544-late-copy-of-an-earlier-replacement.md) | The late copy of a `--replace` from before the upgrade dropped later partitions |
+| [1580](1580-retry-of-an-overtaken-replacement.md) | The retry of a replacement succeeded although an earlier partition remained |
+| [1581](1581-keyed-retry-after-a-name-collision.md) | The keyed retry of a killed append was refused as a late retry |
+| [1582](1582-repeated-append-took-another-name.md) | A repeated purge erased a repeated append |
+| [1583](1583-repetition-of-a-lost-replacement.md) | A lost replacement could not be repeated |
+| [1584](1584-acceptance-conflicted-with-another-site.md) | An older disk could not be accepted after a file had moved or the columns had changed |

@@ -1,0 +1,17 @@
+# Bugs: centers and the solver
+
+| Entry | Subject |
+|---|---|
+| [0680](0680-warm-start-beside-duplicates.md) | A warm start ignored new clusters beside duplicate rows |
+| [0681](0681-cold-comparison.md) | Warm centers stayed in optima far above a cold job's |
+| [0682](0682-cosine-search.md) | Cosine jobs searched on the wrong cost |
+| [0683](0683-groups-shared-by-two-clusters.md) | Many centers missed the cost floor on tight groups |
+| [0684](0684-sample-weights-per-anchor.md) | The solver's sample ranked tight groups by noisy weights |
+| [0685](0685-recluster-from-source-centers.md) | `recluster` missed the cost floor |
+| [0686](0686-measured-overfit.md) | A warm job stayed 1.5% above a cold one in few dimensions |
+| [0687](0687-recluster-warm-overfit.md) | `recluster` kept a warm start that only overfit the coreset |
+| [0688](0688-recluster-poor-merge.md) | `recluster` kept a poor merge of the source's centers |
+| [1281](1281-fit-from-init-kept-costly-centers.md) | A fit from `init` kept centers that cost 1% more than a cold fit |
+| [2160](2160-outliers-in-the-profile.md) | Stationary rows solved from scratch on every night from the eleventh |
+| [2220](2220-sizes-before-the-last-move.md) | Sizes before the last move |
+| [2222](2222-open-new-field-in-a-large-segment.md) | Open: a new field in a large segment |

@@ -1,0 +1,39 @@
+# Bugs: jobs and the job store
+
+| Entry | Subject |
+|---|---|
+| [0660](0660-idle-synchronous-failover.md) | The promotion of a synchronous replica was reported as a restore |
+| [0820](0820-assign-key-ignored-newest.md) | `assign --newest` with a used key returned the earlier job |
+| [0821](0821-late-commit-duplicated-a-job.md) | One idempotency key gave two jobs after a late commit |
+| [0822](0822-purge-omitted-a-damaged-job.md) | A purge did not list a job whose record was damaged |
+| [0823](0823-running-job-after-a-fleet-change.md) | A running job did not resume after a relay was replaced or a site moved |
+| [0824](0824-start-during-pg-dump.md) | A coordinator that started during `pg_dump` was not ready until the dump ended |
+| [0825](0825-row-cache-behind-256-jobs.md) | The row cache missed a job that 256 others had followed |
+| [0826](0826-range-with-a-dropped-partition.md) | A job was done without a partition of its range that had been dropped |
+| [0827](0827-deleted-job-outlived-its-dependent.md) | A deleted job's coreset and pins stayed after its only dependent was cancelled |
+| [0830](0830-retry-after-the-sites-changed.md) | A repeated request did not return its job after the sites had changed |
+| [0831](0831-report-omitted-a-partition.md) | A damaged job store made a report omit a partition |
+| [0902](0902-unreplicated-commits.md) | The leader reported commits that the synchronous replica lacked |
+| [0903](0903-purge-during-dump.md) | A purge exited with 5 while `pg_dump` ran |
+| [0904](0904-cancelled-replication-wait.md) | A commit whose wait for the replica was cancelled counted as durable |
+| [0905](0905-undone-cancellation.md) | A cancellation that a failover undid left the job failed |
+| [0986](0986-purge-during-dump-after-restore.md) | After `pg_restore`, a purge exited with 5 while `pg_dump` ran |
+| [1041](1041-release-waited-for-a-dump.md) | A cancelled job was not released while `pg_dump` ran |
+| [1042](1042-open-leader-change-before-the-confirmation.md) | Open: a new leader forgets a `site-retire` that preceded `confirm-restore` |
+| [1043](1043-releases-starved-behind-a-silent-node.md) | Repeated releases kept those of later jobs from starting |
+| [1081](1081-deleted-job-hid-its-dependents.md) | A purged row stayed in a job that neither the purge nor a deletion named |
+| [1101](1101-warm-start-after-a-retirement.md) | A retirement sent the warm start back to the night before the outage |
+| [1107](1107-repeated-recluster-request.md) | A repeated `recluster` request got `conflict` |
+| [1114](1114-returning-site-after-an-assign-job.md) | A warm start from an assign job lost the segments of a returning site |
+| [1160](1160-recluster-refused-after-a-revocation.md) | `recluster` was refused after a retirement or an accepted disk loss |
+| [1165](1165-open-dump-before-the-leader.md) | After `pg_restore`, a purge failed during a dump that started before the leader |
+| [1168](1168-restore-into-the-schema-of-a-role.md) | The documented `pg_restore` exited with 1 for a role with its own schema |
+| [1241](1241-open-dump-fails-beside-a-deletion.md) | Open: `pg_dump` fails if a job's table is dropped as it starts |
+| [1302](1302-open-restore-undoes-a-deletion.md) | Open: a restore returns a deleted job with purged rows |
+| [1303](1303-open-rerun-after-an-upgrade.md) | Open: a rerun after an upgrade returns another coreset |
+| [1360](1360-deletion-after-an-abandoned-commit.md) | A deleted job's result stayed after an outage of the synchronous replica |
+| [1361](1361-listed-state-after-an-abandoned-commit.md) | A job was listed as cancelled, and then read as pinning |
+| [1362](1362-leaked-postgresql-backends.md) | Server connections accumulated while the synchronous replica was down |
+| [1363](1363-store-outage-charged-to-a-relay.md) | An outage of the job store counted as a relay's |
+| [1364](1364-expired-rerun-beside-a-new-replica.md) | An expired rerun waited, and reported a healthy replica's disk as lost |
+| [1480](1480-lost-jobs-exceeded-the-lock-table.md) | The results of many lost jobs were never erased |

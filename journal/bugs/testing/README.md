@@ -1,0 +1,11 @@
+# Bugs: tests and measurements
+
+| Entry | Subject |
+|---|---|
+| [0800](0800-leaked-sockets-in-tests.md) | A test failed on another test's sockets |
+| [0801](0801-hanging-test.md) | A test hung for over an hour |
+| [0890](0890-cost-of-the-fixes.md) | 0890: What the bug fixes cost |
+| [0891](0891-leads.md) | Suspected bugs that were not shown |
+| [0973](0973-sanitizer-reports-in-tests.md) | Two C++ tests had undefined behavior |
+| [1300](1300-audit-of-documented-limits.md) | Audit of the documented limits |
+| [1329](1329-race-in-the-mock-registry.md) | A storage test raced on its mock catalog |

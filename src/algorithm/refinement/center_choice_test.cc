@@ -1,0 +1,308 @@
+#include "algorithm/refinement/center_choice.h"
+
+#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
+
+#include "algorithm/clusters/center_arithmetic.h"
+#include "algorithm/refinement/refinement_messages.h"
+#include "algorithm/refinement/test_job.h"
+#include "algorithm/solver/challenger.h"
+#include "algorithm/solver/cost_profile.h"
+#include "algorithm/solver/test_population.h"
+
+namespace coreset {
+namespace {
+
+constexpr std::size_t kTopicCount = 64;
+constexpr std::size_t kDimension = 192;
+constexpr std::size_t kDayCount = 8;
+constexpr std::size_t kRowCount = 1400 * kTopicCount;
+
+// New weak topics replace the rows of a sliding window. The parameter is the old topics' share of the variance.
+class NewTopicsTest : public testing::TestWithParam<double> {
+ protected:
+  [[nodiscard]] TestRefinement run_job(const TestRefinement& previous) const {
+    return run_test_job(rows_, 600 * kTopicCount, {.k = kTopicCount}, {.centers = previous.clusters.centers});
+  }
+
+  void replace_day(std::size_t day) {
+    days_[day] = TestPopulation(kTopicCount, kDimension, 0.045, 0, 0, 2);
+    const Matrix points = days_[day].draw_rows(kRowCount / kDayCount, 100 + day).points;
+    for (std::size_t row = 0; row < points.get_row_count(); ++row)
+      std::ranges::copy(points.get_row(row), rows_.points.get_row(row * kDayCount + day).begin());
+  }
+
+  // Returns the warm job's cost over a cold job's, on fresh rows.
+  double run_night() {
+    job_ = run_job(job_);
+    EXPECT_LE(job_.link_bytes, bound_comparison_bytes(kTopicCount, kDimension));
+    const Matrix fresh = draw_window(days_, 50'000, 3).points;
+    return compute_unweighted_cost(fresh, job_.clusters.centers) /
+           compute_unweighted_cost(fresh, run_job({}).clusters.centers);
+  }
+
+  std::vector<TestPopulation> days_{kDayCount, TestPopulation(kTopicCount, kDimension, GetParam(), 0, 0, 1)};
+  WeightedPoints rows_ = days_.front().draw_rows(kRowCount, 1);
+  TestRefinement job_ = run_job({});
+};
+
+TEST_P(NewTopicsTest, WarmJobMatchesAColdJobOnTheNightOfARewrite) {
+  for (std::size_t day = 0; day < kDayCount; ++day) replace_day(day);
+
+  EXPECT_LE(run_night(), 1.01);
+  EXPECT_FALSE(job_.statistics.is_warm_start_kept());
+}
+
+TEST_P(NewTopicsTest, WarmJobMatchesAColdJobOnEachNightOfAGradualChange) {
+  for (std::size_t day = 0; day < kDayCount; ++day) {
+    replace_day(day);
+    // No job finds the new topics before they are in half of the rows.
+    if (2 * (day + 1) < kDayCount) continue;
+
+    EXPECT_LE(run_night(), 1.01) << "day=" << day;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(OldTopicShares, NewTopicsTest, testing::Values(0, 0.02));
+
+// A chain of jobs that inherit their plan, on a window of 16 days.
+class ChallengerTest : public testing::Test {
+ protected:
+  static constexpr std::size_t kWindowDayCount = 16;
+  using DrawRows = std::function<Matrix(std::size_t row_count, std::uint64_t seed)>;
+
+  void run_first_night(std::size_t k, const DrawRows& draw_rows) {
+    options_.k = k;
+    rows_ = {draw_rows(1400 * k, 1), std::vector<double>(1400 * k, 1)};
+    job_ = run_job({});
+  }
+
+  void run_night(const DrawRows& draw_rows) {
+    const Matrix points = draw_rows(rows_.weights.size() / kWindowDayCount, 100 + ++day_);
+    for (std::size_t row = 0; row < points.get_row_count(); ++row)
+      std::ranges::copy(points.get_row(row), rows_.points.get_row(row * kWindowDayCount + get_newest_day()).begin());
+    job_ = run_job(job_.make_next_start(1.0 / kWindowDayCount));
+  }
+
+  [[nodiscard]] TestRefinement run_job(const InitialCenters& initial) const {
+    return run_test_job(rows_, 600 * options_.k, options_, initial, {kWindowDayCount, get_newest_day()});
+  }
+
+  [[nodiscard]] std::size_t get_newest_day() const { return day_ % kWindowDayCount; }
+
+  static DrawRows draw_from(const TestPopulation& population) {
+    return [=](std::size_t row_count, std::uint64_t seed) { return population.draw_rows(row_count, seed).points; };
+  }
+
+  SolverOptions options_;
+  WeightedPoints rows_;
+  TestRefinement job_;
+  std::size_t day_ = 0;
+  DrawRows draw_embeddings_ = draw_from({80, 96, 0.33, 1, 0.4, 1});
+};
+
+TEST_F(ChallengerTest, NightsWithoutChangeSolveNothingFromScratch) {
+  run_first_night(40, draw_embeddings_);
+
+  for (std::size_t night = 1; night <= kWindowDayCount; ++night) {
+    run_night(draw_embeddings_);
+
+    EXPECT_FALSE(job_.statistics.is_cold_solved()) << "night=" << night;
+    EXPECT_LE(job_.statistics.refinement_round_count(), 2);
+  }
+}
+
+TEST_F(ChallengerTest, JobSolvesFromScratchWithoutABaselineOrIfMuchWeightOrCostIsNew) {
+  run_first_night(40, draw_embeddings_);
+  InitialCenters cheaper = job_.make_next_start(0);
+  cheaper.baseline.value().set_cost(0.85 * job_.clusters.estimated_cost);
+
+  EXPECT_FALSE(run_job(job_.make_next_start(0.09)).statistics.is_cold_solved());
+  EXPECT_TRUE(run_job(job_.make_next_start(0.11)).statistics.is_cold_solved());
+  EXPECT_TRUE(run_job({.centers = job_.clusters.centers, .new_weight_share = 0}).statistics.is_cold_solved());
+  EXPECT_TRUE(run_job(cheaper).statistics.is_cold_solved());
+}
+
+// Rows that are much longer than 1 are certain.
+class OutlierSampler final : public CoresetSampler {
+ public:
+  OutlierSampler(WeightedView rows, TestWindow window) : sampler_(rows, window) {}
+
+  [[nodiscard]] std::uint64_t get_row_count() const override { return sampler_.get_row_count(); }
+
+  [[nodiscard]] CoresetSample read_rows(SampleRange range) override {
+    CoresetSample sample = sampler_.read_rows(range);
+    const RowView points = sample.rows.points;
+    Matrix buffer = points.make_buffer();
+    for (std::size_t row = 0; row < sample.roles.size(); ++row) {
+      if (compute_squared_norm(points.read_row(row, buffer)) > 2) sample.roles[row] = RowRole::kCertain;
+    }
+    return sample;
+  }
+
+ private:
+  MemorySampler sampler_;
+};
+
+TEST(ShortSearchTest, CentersOfOlderOutliersAreNoReasonToSolveFromScratch) {
+  const SolverOptions options{.k = 64};
+  WeightedPoints rows = TestPopulation(80, 32, 0.33, 1, 0.4, 1).draw_rows(48'000, 1);
+  for (std::size_t row = 0; row < 32; ++row) rows.points.get_row(row)[row] += 100;
+  OutlierSampler sampler(rows, {.day_count = 16});
+  const RefinedCenters clusters{.centers = solve_coreset(sampler, options).solution.clusters.means};
+
+  EXPECT_FALSE(challenge_centers(sampler, options, measure_baseline(sampler, options, clusters).value(),
+                                 clusters.centers, run_test_pair));
+}
+
+TEST(OutlierProfileTest, ShowsTheOutliersTotalCostButNotTheirClusters) {
+  const SolverOptions options{.k = 64};
+  const WeightedPoints inliers = TestPopulation(16, 48, 0.5, 0, 0, 1).draw_rows(32'000, 1);
+  const RefinedCenters clusters{.centers = solve_kmeans(inliers, options).clusters.means};
+  const auto measure_profile = [&](std::size_t outlier_count, std::size_t column) {
+    WeightedPoints rows = inliers;
+    for (std::size_t row = 0; row < outlier_count; ++row) rows.points.get_row(row)[column] += 10;
+    OutlierSampler sampler(rows, {.day_count = 16});
+    return measure_baseline(sampler, options, clusters).value().profile();
+  };
+  const proto::CostProfile profile = measure_profile(2000, 0);
+
+  EXPECT_FALSE(has_profile_changed(profile, measure_profile(2000, 1)));
+  EXPECT_TRUE(has_profile_changed(profile, measure_profile(500, 0)));
+}
+
+// The parameter is the topic count. With 16, each topic gets a center, so only the outliers offer a gain. With 80, the
+// other searches find local optima of about equal cost, which must not count as a gain.
+class OutlierSearchTest : public testing::TestWithParam<std::size_t> {};
+INSTANTIATE_TEST_SUITE_P(TopicCounts, OutlierSearchTest, testing::Values(16, 80));
+
+TEST_P(OutlierSearchTest, FindsBetterGroupsOfOutliers) {
+  const SolverOptions options{.k = 64};
+  const TestPopulation population(GetParam(), 48, 0.5, 0, 0, 1);
+  WeightedPoints rows = population.draw_rows(32'000, 1);
+  constexpr std::size_t kOutlierCount = 96;
+  for (float& value : std::span(rows.points.get_row(0).data(), kOutlierCount * 48)) value *= 20;
+  OutlierSampler sampler(rows, {.day_count = 16});
+  const auto is_challenged = [&](const Float64Matrix& centers) {
+    return challenge_centers(sampler, options, measure_baseline(sampler, options, {.centers = centers}).value(),
+                             centers, run_test_pair);
+  };
+  // The same clusters, and centers on arbitrary outliers.
+  const Float64Matrix centers = solve_coreset(sampler, options).solution.clusters.means;
+  Float64Matrix arbitrary_centers = centers;
+  for (std::size_t center = 0; center < options.k; ++center) {
+    if (compute_norm(centers.get_row(center)) > 2)
+      std::ranges::copy(rows.points.get_row(center), arbitrary_centers.get_row(center).begin());
+  }
+
+  EXPECT_FALSE(is_challenged(centers));
+  EXPECT_TRUE(is_challenged(arbitrary_centers));
+}
+
+TEST_F(ChallengerTest, JobsSolveFromScratchUntilHalfOfTheWeightIsNewAfterAColdSolutionHasWon) {
+  run_first_night(40, draw_embeddings_);
+  InitialCenters initial = job_.make_next_start(0.2);
+  initial.centers = resize_centers(initial.centers.get_view().slice_rows(0, 1), 40);
+  MemorySampler sampler(rows_);
+  // This warm solution has one distinct center, and stays so.
+  CoresetSolution poor = start_warm(sampler, options_, job_.make_next_start(0)).value();
+  poor.solution.clusters.means = initial.centers;
+  poor.mobility = Mobility::kNone;
+  job_ = choose_test_centers(rows_, /*is_sample=*/true, sampler, poor, options_, initial);
+  ASSERT_FALSE(job_.statistics.is_warm_start_kept());
+
+  for (std::size_t night = 1; night <= kWindowDayCount / 2 + 1; ++night) {
+    run_night(draw_embeddings_);
+
+    EXPECT_EQ(job_.statistics.is_cold_solved(), night <= kWindowDayCount / 2) << "night=" << night;
+  }
+}
+
+// No search on the coreset's rows finds these topics.
+TEST_F(ChallengerTest, WeakTopicsAreFoundAsTheyFillTheWindow) {
+  run_first_night(kTopicCount, draw_from({kTopicCount, kDimension, 0, 0, 0, 1}));
+  const DrawRows draw_topics = draw_from({kTopicCount, kDimension, 0.045, 0, 0, 2});
+
+  for (std::size_t night = 1; night <= kWindowDayCount; ++night) run_night(draw_topics);
+
+  const Matrix fresh = draw_topics(50'000, 3);
+  EXPECT_LE(compute_unweighted_cost(fresh, job_.clusters.centers),
+            1.01 * compute_unweighted_cost(fresh, run_job({}).clusters.centers));
+}
+
+// The second field and the noise that it replaces have the same mean and covariance, so the cost profile stays.
+TEST_F(ChallengerTest, ShortSearchFindsAFieldThatReplacesNoise) {
+  constexpr std::size_t kValueCount = 16;
+  const auto draw_fields = [](bool is_noise) {
+    return [=](std::size_t row_count, std::uint64_t seed) {
+      Matrix points(row_count, kValueCount + kValueCount / 2, 0);
+      for (std::size_t index = 0; index < row_count; ++index) {
+        RandomStream random{seed, index};
+        const std::span<float> row = points.get_row(index);
+        const std::span<float> second_field = row.subspan(kValueCount);
+        for (float& value : second_field) value = static_cast<float>(random.draw_normal()) * (is_noise ? 1 : 0);
+        if (!is_noise) second_field[random.draw_index(second_field.size())] = random.draw_index(2) == 0 ? 1 : -1;
+        const float scale = 1.15F / std::sqrt(compute_squared_norm(second_field));
+        for (float& value : second_field) value *= scale;
+        row[random.draw_index(kValueCount)] = 1 + 1e-3F * static_cast<float>(random.draw_normal());
+      }
+      return points;
+    };
+  };
+  run_first_night(kValueCount, draw_fields(true));
+
+  for (std::size_t night = 1; night <= kWindowDayCount; ++night) run_night(draw_fields(false));
+
+  const Matrix fresh = draw_fields(false)(50'000, 3);
+  EXPECT_LE(compute_unweighted_cost(fresh, job_.clusters.centers),
+            1.01 * compute_unweighted_cost(fresh, run_job({}).clusters.centers));
+}
+
+// Two separated Gaussians in two dimensions, of which the first has `first_share` of the rows.
+WeightedPoints draw_two_groups(std::size_t row_count, double first_share, std::uint64_t seed) {
+  WeightedPoints rows{Matrix(row_count, 2), std::vector<double>(row_count, 1)};
+  for (std::size_t index = 0; index < row_count; ++index) {
+    RandomStream random{seed, index};
+    const std::span<float> row = rows.points.get_row(index);
+    for (float& value : row) value = static_cast<float>(random.draw_normal());
+    row[0] += random.draw_uniform() < first_share ? 6 : -6;
+  }
+  return rows;
+}
+
+TEST(CenterChoiceTest, ColdSolutionWinsInFewDimensionsOnlyIfGroupSharesChange) {
+  const SolverOptions options{.k = 200, .seed = 10};
+  const auto run_job = [&](double first_share, std::uint64_t seed, const Float64Matrix& centers) {
+    return run_test_job(draw_two_groups(1400 * options.k, first_share, seed), 600 * options.k, options,
+                        {.centers = centers});
+  };
+  const Float64Matrix centers = run_job(0.5, 10, {}).clusters.centers;
+
+  for (const double first_share : {0.5, 0.38}) {
+    const TestRefinement job = run_job(first_share, 11, centers);
+
+    EXPECT_EQ(job.statistics.is_warm_start_kept(), first_share == 0.5) << "first_share=" << first_share;
+    EXPECT_LE(job.link_bytes, bound_comparison_bytes(options.k, 2));
+  }
+}
+
+// Expected to fail: the validation rows measure the cold solution's gain with a standard error of 0.5%. See journal
+// 2260.
+TEST(CenterChoiceTest, WarmJobMatchesAColdJobInFewDimensionsIfValidationRowsUnderstateTheGain) {
+  const SolverOptions options{.k = 200, .seed = 11};
+  const auto compute_centers = [&](double first_share, std::uint64_t seed, const Float64Matrix& centers) {
+    return run_test_job(draw_two_groups(1400 * options.k, first_share, seed), 600 * options.k, options,
+                        {.centers = centers})
+        .clusters.centers;
+  };
+  const Matrix fresh = draw_two_groups(400'000, 0.38, 99).points;
+
+  const double cost_ratio = compute_unweighted_cost(fresh, compute_centers(0.38, 12, compute_centers(0.5, 11, {}))) /
+                            compute_unweighted_cost(fresh, compute_centers(0.38, 12, {}));
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(cost_ratio, 1.01), "cost_ratio");
+  EXPECT_LE(cost_ratio, 1.02);
+}
+
+}  // namespace
+}  // namespace coreset

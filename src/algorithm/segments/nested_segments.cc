@@ -1,0 +1,63 @@
+#include "algorithm/segments/nested_segments.h"
+
+#include <algorithm>
+#include <map>
+#include <ranges>
+
+#include "algorithm/clusters/center_arithmetic.h"
+#include "base/matrix_operations.h"
+#include "base/parallel.h"
+
+namespace coreset {
+namespace {
+
+// The solver needs positive weights. A segment without rows gets this share of the largest size.
+constexpr double kEmptySegmentShare = 1e-9;
+constexpr std::size_t kBlockRowCount = 64;
+
+// Returns the index of each row's nearest center, renumbered in order of first use.
+std::vector<std::uint32_t> choose_parents(Float64MatrixView rows, const Float64Matrix& centers) {
+  std::vector<std::uint32_t> parent_ids(rows.row_count);
+  run_parallel_blocks(rows.row_count, kBlockRowCount, [&](std::size_t begin, std::size_t end) {
+    std::vector<double> costs(centers.get_row_count());
+    for (std::size_t row = begin; row < end; ++row) {
+      for (std::size_t center = 0; center < costs.size(); ++center)
+        costs[center] = compute_float64_cost(rows.get_row(row), centers.get_row(center));
+      parent_ids[row] = std::ranges::min_element(costs) - costs.begin();
+    }
+  });
+  std::map<std::uint32_t, std::uint32_t> new_ids;
+  for (std::uint32_t& id : parent_ids) id = new_ids.try_emplace(id, new_ids.size()).first->second;
+  return parent_ids;
+}
+
+}  // namespace
+
+NestedSegments merge_segments(Float64MatrixView centers, std::span<const double> sizes,
+                              const RowSolverOptions& options) {
+  const double min_weight = kEmptySegmentShare * std::ranges::max(sizes);
+  std::vector<double> weights(std::from_range, sizes);
+  for (double& weight : weights) weight = weight > 0 ? weight : min_weight;
+  NestedSegments nested{choose_parents(centers, solve_rows({convert_matrix<float>(centers), weights}, options))};
+
+  const std::size_t parent_count = std::ranges::max(nested.parent_ids) + 1;
+  nested.centers = Float64Matrix(parent_count, centers.dimension);
+  std::ranges::fill(nested.centers.get_mutable_view().get_values(), 0);
+  nested.sizes.resize(parent_count);
+  std::vector<double> parent_weights(parent_count);
+  for (const auto [child, parent] : std::views::enumerate(nested.parent_ids)) {
+    nested.sizes[parent] += sizes[child];
+    parent_weights[parent] += weights[child];
+    // A running mean, so that the parent of one child has exactly its center.
+    const double share = weights[child] / parent_weights[parent];
+    for (auto [mean, value] : std::views::zip(nested.centers.get_row(parent), centers.get_row(child)))
+      mean += share * (value - mean);
+  }
+  for (std::size_t parent = 0; options.is_cosine && parent < parent_count; ++parent)
+    normalize_center(nested.centers.get_row(parent));
+  for (const auto [child, parent] : std::views::enumerate(nested.parent_ids))
+    nested.cost += sizes[child] * compute_float64_cost(centers.get_row(child), nested.centers.get_row(parent));
+  return nested;
+}
+
+}  // namespace coreset

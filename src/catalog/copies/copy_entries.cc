@@ -1,0 +1,100 @@
+#include "catalog/copies/copy_entries.h"
+
+#include <algorithm>
+
+#include "base/error.h"
+#include "catalog/commands/synchronization.h"
+
+namespace coreset {
+namespace {
+
+proto::SiteChange& add_holder_change(const SiteState& site, const std::string& holder, proto::CatalogEntry& entry) {
+  proto::SiteChange& change = *entry.add_site_changes();
+  change.set_dataset(site.dataset);
+  change.set_site(site.name);
+  change.mutable_holder()->set_name(holder);
+  return change;
+}
+
+proto::ObjectBinding make_binding(const PartitionState& partition, const proto::ObjectCopy& copy) {
+  const proto::CatalogPartition& expected = partition.description;
+  // The digest of an imported partition covers the rows' float32 roundings.
+  const std::string& digest =
+      expected.row_set_hash().empty() ? copy.partition().float32_digest() : copy.partition().digest();
+  const auto source = std::ranges::find(partition.copies, copy.source_object_id(), &PartitionCopy::object_id);
+  if (source == partition.copies.end() || copy.partition().name() != expected.name() || digest != expected.digest()) {
+    throw Error(ErrorCode::kDataLoss, "source_object_id={:016x} has another name or digest than partition={}",
+                copy.source_object_id(), expected.name());
+  }
+  proto::ObjectBinding binding;
+  binding.set_object_id(copy.object_id());
+  binding.set_partition_number(partition.get_number());
+  *binding.mutable_files() = source->files;
+  return binding;
+}
+
+}  // namespace
+
+proto::CatalogEntry plan_copy_settings(const CatalogState& state, const std::string& dataset,
+                                       const proto::CopySettings& settings) {
+  proto::CatalogEntry entry;
+  if (settings.SerializeAsString() == state.get_dataset(dataset).copy_settings.SerializeAsString()) return entry;
+  proto::DatasetChange& change = *entry.add_dataset_changes();
+  change.set_dataset(dataset);
+  *change.mutable_copy_settings() = settings;
+  return entry;
+}
+
+proto::CatalogEntry plan_holder_assignment(const SiteState& site, std::span<const std::string> holders) {
+  proto::CatalogEntry entry;
+  for (const std::string& holder : holders) {
+    if (!site.is_assigned(holder)) add_holder_change(site, holder, entry).mutable_holder()->set_is_assigned(true);
+  }
+  return entry;
+}
+
+proto::CatalogEntry plan_holder_eviction(const SiteState& site, std::span<const std::string> holders) {
+  proto::CatalogEntry entry;
+  for (const std::string& holder : holders) {
+    if (!site.is_assigned(holder)) continue;
+    proto::HolderChange& change = *add_holder_change(site, holder, entry).mutable_holder();
+    change.set_is_assigned(false);
+    for (const PartitionState& partition : site.partitions) {
+      for (const PartitionCopy& copy : partition.copies) {
+        if (copy.holder == holder && !copy.is_evicted && !site.is_dead(partition))
+          change.add_evicted_objects(copy.object_id);
+      }
+    }
+  }
+  return entry;
+}
+
+proto::CatalogEntry plan_copy_binding(const CatalogState& state, const RequestContext& context,
+                                      const proto::CatalogRequest& request) {
+  check_argument(!request.has_command(), "a request has both copies and a command, expected only one of them");
+  const SiteState& site = get_request_site(state, context);
+  if (context.holder != context.site && !site.is_assigned(context.holder) && !site.has_live_copy(context.holder)) {
+    throw Error(ErrorCode::kConflict, "holder={} is not assigned to site={}", context.holder, context.site);
+  }
+  std::set<ObjectId> unused_objects(std::from_range, request.listing().object_ids());
+  proto::CatalogEntry entry;
+  proto::SiteChange& change = add_holder_change(site, context.holder, entry);
+  for (const proto::ObjectCopy& copy : request.copies()) {
+    const PartitionState& partition = site.get_partition(copy.partition_number());
+    if (site.is_dead(partition)) {
+      throw Error(ErrorCode::kConflict, "partition={} of site={} was removed during its transfer", partition.get_name(),
+                  site.name);
+    }
+    if (copy.object_id() == 0 || site.find_bound_partition(copy.object_id()) == &partition) continue;
+    check_argument(request.listing().is_locked() && unused_objects.erase(copy.object_id()) == 1,
+                   "partition={} has object_id={:016x}, expected one of its own in a locked listing",
+                   partition.get_name(), copy.object_id());
+    if (site.objects.contains(copy.object_id())) {
+      throw Error(ErrorCode::kConflict, "object_id={:016x} was aborted during its transfer", copy.object_id());
+    }
+    *change.add_objects() = make_binding(partition, copy);
+  }
+  return change.objects().empty() ? proto::CatalogEntry() : entry;
+}
+
+}  // namespace coreset

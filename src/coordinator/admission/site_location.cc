@@ -1,0 +1,80 @@
+#include "coordinator/admission/site_location.h"
+
+#include <algorithm>
+#include <ranges>
+#include <set>
+
+namespace coreset {
+
+bool has_version(const DatasetCatalog& catalog) {
+  return std::ranges::any_of(catalog.sites, [](const auto& entry) { return has_version(entry.second); });
+}
+
+const SiteState* find_site(const DatasetCatalog& catalog, std::string_view name) {
+  const auto entry = catalog.sites.find(name);
+  return entry != catalog.sites.end() && has_version(entry->second) ? &entry->second : nullptr;
+}
+
+SiteRegions locate_nodes(const ClusterConfig& config) {
+  SiteRegions nodes;
+  for (const RegionConfig& region : config.regions) {
+    for (const NodeConfig& node : region.sites) nodes[node.name] = &region;
+  }
+  return nodes;
+}
+
+SiteRegions locate_sites(const ClusterConfig& config, const DatasetCatalog& catalog) {
+  const SiteRegions nodes = locate_nodes(config);
+  SiteRegions sites = nodes;
+  for (const auto& [name, site] : catalog.sites) {
+    if (!has_version(site)) continue;
+    for (const std::string& holder : site.holders | std::views::keys) {
+      if (const auto node = nodes.find(holder); node != nodes.end()) sites.try_emplace(name, node->second);
+    }
+    if (site.is_retired) sites.erase(name);
+  }
+  return sites;
+}
+
+std::map<std::string, const SiteState*> list_unretired_sites(const ClusterConfig& config,
+                                                             const DatasetCatalog& catalog) {
+  static const SiteState kEmptySite;
+  std::map<std::string, const SiteState*> sites;
+  for (const auto& [name, region] : locate_sites(config, catalog)) sites[name] = &kEmptySite;
+  for (const auto& [name, site] : catalog.sites) {
+    if (has_version(site) && !site.is_retired) sites[name] = &site;
+  }
+  return sites;
+}
+
+std::vector<proto::Region> group_sites(const SiteRegions& sites) {
+  std::map<std::string_view, proto::Region> regions;
+  for (const auto& [site, source] : sites) {
+    const auto [entry, is_new] = regions.try_emplace(source->name);
+    proto::Region& region = entry->second;
+    region.add_sites(site);
+    if (!is_new) continue;
+    region.set_name(source->name);
+    region.set_is_local(source->is_local);
+    for (const NodeConfig& relay : source->relays) region.add_relays(relay.name);
+  }
+  return regions | std::views::values | std::ranges::to<std::vector>();
+}
+
+std::vector<proto::Region> locate_job_nodes(const ClusterConfig& config, const DatasetCatalog& catalog,
+                                            const proto::JobSpecification& specification) {
+  std::set<std::string_view> names;
+  for (const proto::Region& region : specification.regions()) {
+    for (const std::string& name : region.sites()) {
+      names.insert(name);
+      if (const SiteState* site = find_site(catalog, name)) names.insert_range(site->holders | std::views::keys);
+    }
+  }
+  SiteRegions nodes = locate_nodes(config);
+  // The record of a damaged or lost job has no regions.
+  if (names.empty()) return group_sites(nodes);
+  std::erase_if(nodes, [&](const auto& entry) { return !names.contains(entry.first); });
+  return group_sites(nodes);
+}
+
+}  // namespace coreset

@@ -1,0 +1,156 @@
+#include "coordinator/admission/version_selection.h"
+
+#include <algorithm>
+#include <ranges>
+#include <set>
+#include <unordered_map>
+#include <utility>
+
+#include "base/error.h"
+#include "base/partition_order.h"
+#include "catalog/commands/command_difference.h"
+#include "catalog/state/partition_contents.h"
+#include "coordinator/admission/pinned_versions.h"
+
+namespace coreset {
+namespace {
+
+void check_sites_covered(const DatasetCatalog& catalog, const proto::JobSpecification& specification) {
+  const auto& excluded_sites = specification.parameters().excluded_sites();
+  std::set<std::string_view> covered(excluded_sites.begin(), excluded_sites.end());
+  for (const proto::Region& region : specification.regions()) covered.insert_range(region.sites());
+  for (const auto& [name, site] : catalog.sites) {
+    if (covered.contains(name)) continue;
+    check_argument(
+        site.row_count == 0,
+        "site={} has row_count={} of dataset={}, but was retired or not in the coordinator's configuration at submit; "
+        "submit again with a configuration that has it, use --exclude-site, or run `coreset site-retire`",
+        name, site.row_count, specification.parameters().dataset());
+  }
+}
+
+// A command refuses other columns, but imported sites may have them. ID types affect no result.
+void check_schemas_match(const DatasetCatalog& catalog, const proto::VersionList& versions) {
+  // An unnamed column matches any, so each distinct schema is compared.
+  std::vector<std::pair<std::string_view, proto::DatasetSchema>> distinct_schemas;
+  std::set<std::string> encoded_schemas;
+  for (const proto::SiteVersion& version : versions.versions()) {
+    if (version.row_count() == 0) continue;
+    proto::DatasetSchema schema = catalog.sites.at(version.site()).schema;
+    schema.clear_id_type();
+    if (!encoded_schemas.insert(schema.SerializeAsString()).second) continue;
+    for (const auto& [name, expected] : distinct_schemas) {
+      const std::string difference = describe_schema_mismatch(schema, expected);
+      check_argument(difference.empty(), "site={}: {} as at site={}; replace the rows of one", version.site(),
+                     difference, name);
+    }
+    distinct_schemas.emplace_back(version.site(), std::move(schema));
+  }
+}
+
+// A command refuses a file with IDs that another site has, but imported sites may share one.
+void check_files_distinct(const DatasetCatalog& catalog, const proto::VersionList& versions) {
+  std::unordered_map<std::uint64_t, std::string_view> owners;
+  for (const proto::SiteVersion& version : versions.versions()) {
+    for (const PartitionState* partition : list_selected_partitions(catalog, version)) {
+      for (const proto::PartitionFile& file : partition->description.files()) {
+        if (file.id_file_checksum() == 0) continue;
+        const std::string_view owner = owners.try_emplace(get_stored_checksum(file), version.site()).first->second;
+        check_argument(owner == version.site(),
+                       "partition={} of site={} has a file whose rows and IDs are also at site={}, so they would count "
+                       "twice; replace or drop them at one site",
+                       partition->get_name(), version.site(), owner);
+      }
+    }
+  }
+}
+
+}  // namespace
+
+std::vector<const PartitionState*> select_partitions(const SiteState& site, std::string_view first,
+                                                     std::string_view last) {
+  std::vector<const PartitionState*> partitions = site.list_current_partitions();
+  check_range_is_unambiguous(
+      std::vector<std::string_view>(std::from_range, partitions | std::views::transform(&PartitionState::get_name)),
+      first, last);
+  std::erase_if(partitions, [&](const PartitionState* partition) {
+    return !is_partition_in_range(partition->get_name(), first, last);
+  });
+  return partitions;
+}
+
+VersionSelection select_versions(const ClusterConfig& config, const DatasetCatalog& catalog,
+                                 const proto::JobSpecification& specification, const ClusteredRows& source) {
+  check_sites_covered(catalog, specification);
+  const proto::JobParameters& parameters = specification.parameters();
+  proto::VersionList versions;
+  for (const proto::Region& region : specification.regions()) {
+    for (const std::string& name : region.sites()) {
+      proto::SiteVersion& version = *versions.add_versions();
+      if (const SiteState* site = find_site(catalog, name)) {
+        version = describe_selection(
+            *site, select_partitions(*site, parameters.first_partition(), parameters.last_partition()));
+      }
+      version.set_site(name);
+    }
+  }
+  check_schemas_match(catalog, versions);
+  check_files_distinct(catalog, versions);
+  VersionSelection selection = select_holders(config, catalog, std::move(versions));
+  selection.late_sites.insert_range(selection.late_sites.begin(), list_late_sites(catalog, specification, source));
+  return selection;
+}
+
+VersionSelection select_holders(const ClusterConfig& config, const DatasetCatalog& catalog,
+                                proto::VersionList versions) {
+  const HolderLocations locations(config, catalog);
+  VersionSelection selection{.versions = std::move(versions)};
+  for (proto::SiteVersion& version : *selection.versions.mutable_versions()) {
+    version.clear_holders();
+    if (version.row_count() == 0) continue;
+    const std::vector<const PartitionState*> partitions = list_live_partitions(catalog, version);
+    const SiteState& site = catalog.sites.at(version.site());
+    for (const std::string& holder : list_holders(site, partitions)) {
+      if (locations.is_reachable(site.name, holder)) version.add_holders(holder);
+    }
+    if (!version.holders().empty()) continue;
+    const bool needs_import = std::ranges::any_of(site.holders | std::views::values, &HolderRecord::needs_import);
+    selection.late_sites.push_back(make_blocking_node(
+        site.name, needs_import ? "has rows of an earlier release; start a holder of them with this one"
+                                : "has no holder in its region with all of the selected partitions"));
+  }
+  return selection;
+}
+
+std::vector<proto::HolderProbe> list_holder_probes(const ClusterConfig& config, const DatasetCatalog& catalog,
+                                                   const proto::VersionList& versions) {
+  const HolderLocations locations(config, catalog);
+  std::map<std::string, std::set<std::string>> holders;
+  for (const RegionConfig& region : config.regions) {
+    for (const NodeConfig& node : region.sites) {
+      holders[node.name].insert(node.name);
+      for (const std::string& site : node.replicated_sites) holders[site].insert(node.name);
+    }
+  }
+  for (const auto& [name, site] : catalog.sites) holders[name].insert_range(site.holders | std::views::keys);
+  std::vector<proto::HolderProbe> probes;
+  for (const proto::SiteVersion& version : versions.versions()) {
+    if (version.holders_size() == 1) holders[version.site()].erase(version.holders(0));
+    for (const std::string& holder : holders[version.site()]) {
+      if (!locations.is_reachable(version.site(), holder)) continue;
+      probes.emplace_back().set_site(version.site());
+      probes.back().set_holder(holder);
+    }
+  }
+  return probes;
+}
+
+proto::DatasetSchema select_schema(const DatasetCatalog& catalog, const proto::VersionList& versions) {
+  proto::DatasetSchema schema;
+  for (const proto::SiteVersion& version : versions.versions()) {
+    if (version.row_count() > 0 && schema.feature_names().empty()) schema = catalog.sites.at(version.site()).schema;
+  }
+  return schema;
+}
+
+}  // namespace coreset

@@ -1,0 +1,5 @@
+find_package(Boost CONFIG REQUIRED)
+find_package(nlohmann_json CONFIG REQUIRED)
+add_coreset_library(local_cluster LIBRARIES coreset_rpc Boost::headers nlohmann_json::nlohmann_json)
+add_dependencies(local_cluster_test coresetd)
+target_compile_definitions(local_cluster_test PRIVATE CORESET_DAEMON_PATH="$<TARGET_FILE:coresetd>")

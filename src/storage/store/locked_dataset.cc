@@ -1,0 +1,239 @@
+#include "storage/store/locked_dataset.h"
+
+#include <google/protobuf/util/message_differencer.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <array>
+#include <utility>
+
+#include "base/bytes.h"
+#include "base/error.h"
+#include "storage/partitions/object_files.h"
+
+namespace coreset {
+namespace {
+
+constexpr std::size_t kMaxKeySizeBytes = 1024;
+
+// Whether the catalog has decided against the request, which can then no longer take effect.
+bool is_refusal(const Error& error) {
+  constexpr std::array kCodes{ErrorCode::kInvalidArgument, ErrorCode::kNotFound, ErrorCode::kConflict,
+                              ErrorCode::kDataLoss, ErrorCode::kPermissionDenied};
+  return std::ranges::contains(kCodes, error.get_code());
+}
+
+}  // namespace
+
+LabelDirectory locate_label_directory(const StoreContext& context) {
+  return {context.get_file_system(), context.directory.get_path().parent_path(), context.site, context.runtime,
+          context.options.retention};
+}
+
+std::optional<proto::SiteView> read_site_view(const StoreContext& context) {
+  std::optional<proto::SiteView> view = read_view(context.directory);
+  if (!view || (view->site() == context.site && view->dataset() == context.dataset)) return view;
+  throw Error(ErrorCode::kDataLoss,
+              "directory {} belongs to site={} and dataset={:?}, expected {} and {:?}; restore this site's own "
+              "directory or empty it, and use `coreset ingest --replica-of` for a second copy of a site",
+              context.directory.get_path().string(), view->site(), view->dataset(), context.site, context.dataset);
+}
+
+void check_files_known(const DatasetDirectory& directory, const DatasetListing& listing) {
+  if (listing.unknown_names.empty()) return;
+  throw Error(ErrorCode::kUnavailable,
+              "directory {} has the unknown file {:?}; the site's daemon imports the files of an earlier release when "
+              "it starts, and any other file must be moved out",
+              directory.get_path().string(), listing.unknown_names.front());
+}
+
+void import_unknown_files(const DatasetDirectory& directory, const SegmentStoreOptions& options) {
+  if (options.import_directory && !directory.list_files().unknown_names.empty()) options.import_directory(directory);
+}
+
+void renew_command_id(Runtime& runtime, proto::Command& command) {
+  command.set_command_id(view_bytes(std::array{runtime.generate_identifier(), runtime.generate_identifier()}));
+}
+
+proto::Command make_command(Runtime& runtime, std::uint64_t base_index, const std::string& key,
+                            std::optional<std::uint64_t> if_version) {
+  check_argument(key.size() <= kMaxKeySizeBytes, "key has size_bytes={}, expected at most {}", key.size(),
+                 kMaxKeySizeBytes);
+  proto::Command command;
+  renew_command_id(runtime, command);
+  command.set_base_index(base_index);
+  command.set_key(key);
+  if (if_version) command.set_if_version(*if_version);
+  return command;
+}
+
+proto::CatalogReply send_command_request(CatalogClient& catalog, const proto::CatalogRequest& request) {
+  try {
+    return catalog.send_request(request);
+  } catch (const Error& error) {
+    if (is_refusal(error)) throw;
+    throw Error(error.get_code(), "{}; the command may have been committed, and repeating it is safe", error.what());
+  }
+}
+
+CommitReport make_commit_report(const proto::CatalogReply& reply) {
+  return {reply.outcome().site_version(), reply.outcome()};
+}
+
+LockedDataset::LockedDataset(const StoreContext& context, std::unique_ptr<FileLock> lock, CatalogClient& catalog)
+    : context_(context), lock_(std::move(lock)), catalog_(catalog) {
+  import_unknown_files(context.directory, context.options);
+  stored_view_ = read_site_view(context);
+  // An import writes such a view, only for its names.
+  if (stored_view_ && stored_view_->watermark().index() == 0) stored_view_.reset();
+  if (stored_view_) *reply_.mutable_position() = stored_view_->watermark();
+}
+
+const proto::ObjectHeader* LockedDataset::find_header(std::uint64_t object_id) {
+  if (const auto cached = headers_.find(object_id); cached != headers_.end()) return &cached->second;
+  try {
+    return &headers_.emplace(object_id, read_object_header(context_.directory, object_id)).first->second;
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::kDataLoss) throw;
+    return nullptr;
+  }
+}
+
+std::map<std::string_view, const proto::ObjectHeader*> LockedDataset::list_current_headers() {
+  std::map<std::string_view, const proto::ObjectHeader*> headers;
+  for (const proto::LiveObject& live : reply_.live_objects()) {
+    if (!live.is_current() || live.is_superseded()) continue;
+    if (const proto::ObjectHeader* header = find_header(live.object_id())) headers[header->entry().name()] = header;
+  }
+  return headers;
+}
+
+proto::CatalogRequest LockedDataset::list_disk() {
+  const DatasetDirectory& directory = context_.directory;
+  listing_ = directory.list_files();
+  check_files_known(directory, listing_);
+  if (!listing_.temporary_paths.empty()) {
+    for (const std::filesystem::path& path : listing_.temporary_paths) context_.get_file_system().remove_file(path);
+    report_.removed_file_count += listing_.temporary_paths.size();
+    // A job may have renamed one of them to the index of a dead object.
+    listing_ = directory.list_files();
+  }
+  const LabelDirectory labels = locate_label_directory(context_);
+  proto::CatalogRequest request;
+  proto::DiskListing& disk = *request.mutable_listing();
+  disk.set_is_locked(true);
+  disk.set_is_accepted(is_accepted_);
+  *disk.mutable_watermark() = reply_.position();
+  for (const std::uint64_t object_id : std::views::keys(listing_.objects)) {
+    if (withheld_object_ids_.contains(object_id)) continue;
+    disk.add_object_ids(object_id);
+    if (find_header(object_id) == nullptr) disk.add_incomplete_object_ids(object_id);
+  }
+  for (std::string& digest : labels.list_job_digests()) disk.add_label_job_digests(std::move(digest));
+  // The catalog takes an unlisted file for erased, also if a killed process removed it.
+  directory.sync_entries();
+  labels.sync_entries();
+  return request;
+}
+
+void LockedDataset::delete_dead_files() {
+  for (const std::uint64_t object_id : reply_.dead_objects()) {
+    // The header goes first: it must never describe an object that has lost other files.
+    context_.get_file_system().remove_file(context_.directory.get_data_path(object_id, kHeaderExtension));
+    for (const std::filesystem::path& path : listing_.objects[object_id]) context_.get_file_system().remove_file(path);
+    report_.removed_file_count += listing_.objects[object_id].size();
+    ++report_.removed_object_count;
+  }
+  if (!reply_.dead_objects().empty()) context_.directory.sync_entries();
+  const LabelDirectory labels = locate_label_directory(context_);
+  for (const std::string& digest : reply_.dead_label_job_digests()) {
+    report_.removed_file_count += labels.remove_files(digest);
+  }
+  if (!reply_.dead_label_job_digests().empty()) labels.sync_entries();
+}
+
+void LockedDataset::update_view(bool includes_watermark) {
+  if (!withheld_object_ids_.empty()) return;
+  proto::SiteView view;
+  view.set_site(context_.site);
+  view.set_dataset(context_.dataset);
+  *view.mutable_live_objects() = reply_.live_objects();
+  *view.mutable_schema() = reply_.schema();
+  if (reply_.has_copy_settings()) *view.mutable_copy_settings() = reply_.copy_settings();
+  // Every commit of the cluster advances the position, which alone is not worth a write.
+  *view.mutable_watermark() = stored_view_ && !includes_watermark ? stored_view_->watermark() : reply_.position();
+  if (stored_view_ && google::protobuf::util::MessageDifferencer::Equals(view, *stored_view_)) return;
+  *view.mutable_watermark() = reply_.position();
+  write_view(context_.directory, view);
+  stored_view_ = std::move(view);
+}
+
+void LockedDataset::store_watermark() { update_view(true); }
+
+void LockedDataset::apply_reply(proto::CatalogReply reply, bool waits_for_confirmation) {
+  if (!first_index_) first_index_ = reply.position().index();
+  for (reply_ = std::move(reply);; reply_ = catalog_.send_request(list_disk())) {
+    delete_dead_files();
+    try {
+      update_view(false);
+    } catch (const Error& error) {
+      if (error.get_code() != ErrorCode::kResourceExhausted) throw;
+      spdlog::warn("keeping an earlier view: {}", error.what());
+    }
+    if (!reply_.needs_repetition()) return;
+    if (reply_.can_confirm_without_waiting() && !waits_for_confirmation) break;
+  }
+  proto::CatalogRequest confirmation = list_disk();
+  confirmation.set_is_confirmation(true);
+  catalog_.send_request(confirmation);
+}
+
+void LockedDataset::synchronize(const proto::CatalogRequest& additions) {
+  proto::CatalogRequest request = list_disk();
+  request.MergeFrom(additions);
+  try {
+    apply_reply(catalog_.send_request(request), true);
+  } catch (const Error& error) {
+    if (!request.copies().empty()) delete_refused_objects(error);
+    throw;
+  }
+}
+
+void LockedDataset::delete_refused_objects(const Error& error) {
+  try {
+    if (is_refusal(error) && !is_accepted_) synchronize();
+  } catch (const Error& later_error) {
+    spdlog::warn("uncommitted files remain until the next synchronization: {}", later_error.what());
+  }
+}
+
+CommitReport LockedDataset::commit_command(const proto::Command& command) {
+  proto::CatalogRequest request = list_disk();
+  *request.mutable_command() = command;
+  proto::CatalogReply reply;
+  try {
+    reply = send_command_request(catalog_, request);
+  } catch (const Error& error) {
+    delete_refused_objects(error);
+    throw;
+  }
+  CommitReport report = make_commit_report(reply);
+  if (report.outcome.required_name().empty()) apply_reply(std::move(reply), false);
+  return report;
+}
+
+proto::CatalogReply LockedDataset::classify_objects() {
+  proto::CatalogRequest request = list_disk();
+  request.mutable_listing()->set_is_locked(false);
+  request.mutable_listing()->set_is_accepted(true);
+  request.mutable_listing()->clear_watermark();
+  return catalog_.send_request(request);
+}
+
+void LockedDataset::accept_divergence(std::set<std::uint64_t> object_ids) {
+  if (!std::exchange(is_accepted_, true)) reply_.clear_position();
+  stored_view_.reset();
+  withheld_object_ids_ = std::move(object_ids);
+}
+
+}  // namespace coreset

@@ -1,0 +1,221 @@
+#include "storage/store/scrubber.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/hash.h"
+#include "storage/partitions/new_object.h"
+#include "storage/partitions/object_files.h"
+#include "storage/partitions/object_sender.h"
+
+namespace coreset {
+namespace {
+
+constexpr Milliseconds kScanInterval{3000};
+// Adds to the interval, so that a large store's scans take a few percent of a core.
+constexpr Milliseconds kScanIntervalPerObject{2};
+constexpr Milliseconds kVerificationPeriod = std::chrono::weeks(1);
+
+struct ObjectStatus {
+  std::uint64_t checksum = 0;
+  // Whether it has the files that its header implies, and none has changed since the header was written.
+  bool is_as_written = false;
+};
+
+bool has_expected_files(const proto::PartitionLayout& layout, const std::vector<std::filesystem::path>& paths) {
+  const auto has_file = [&](std::string_view extension) {
+    return std::ranges::contains(paths, extension, [](const auto& path) { return path.extension().string(); });
+  };
+  const bool is_copied = std::ranges::any_of(layout.extents(), &proto::Extent::has_copy_offset_bytes);
+  return (!is_copied || has_file(kRowExtension)) && (!is_copied || layout.id_type() == 0 || has_file(kIdExtension)) &&
+         (!layout.has_weights() || has_file(kWeightExtension)) &&
+         (std::ranges::none_of(layout.extents(), &proto::Extent::displaced_row_count) || has_file(kPositionExtension));
+}
+
+ObjectStatus read_object_status(const DatasetDirectory& directory, std::uint64_t object_id,
+                                const std::vector<std::filesystem::path>& paths, bool reads_header) {
+  try {
+    ObjectStatus status;
+    std::int64_t header_time_ns = 0;
+    std::int64_t max_time_ns = 0;
+    for (const std::filesystem::path& path : paths) {
+      if (path.extension() == kIndexExtension) continue;
+      const FileStatus file = directory.get_file_system().open_file(path)->get_status();
+      status.checksum += compute_checksum(fmt::format("{} {} {}", file.size_bytes, file.inode, file.change_time_ns));
+      if (path.extension() == kHeaderExtension) header_time_ns = file.change_time_ns;
+      max_time_ns = std::max(max_time_ns, file.change_time_ns);
+    }
+    status.is_as_written = reads_header && max_time_ns == header_time_ns &&
+                           has_expected_files(read_object_header(directory, object_id).entry().layout(), paths);
+    return status;
+  } catch (const Error&) {
+    return {};
+  }
+}
+
+// Omits those that are known to be damaged.
+std::set<std::uint64_t> list_objects_with_lost_files(const StoreContext& context, const proto::SiteView& view) {
+  std::set<std::uint64_t> object_ids;
+  for (const proto::LiveObject& live : view.live_objects()) {
+    const auto check_files = [&] {
+      const proto::ObjectHeader header = read_object_header(context.directory, live.object_id());
+      Snapshot(context, {}, header.schema(), {&header.entry()}).check_files();
+    };
+    if (!live.is_superseded() && !live.is_damaged() && !completes_without_data_loss(check_files))
+      object_ids.insert(live.object_id());
+  }
+  return object_ids;
+}
+
+// The ID spreads the objects over the period, without stored state.
+std::int64_t count_periods(std::uint64_t object_id, Milliseconds unix_time) {
+  return (unix_time + Milliseconds(object_id % kVerificationPeriod.count())) / kVerificationPeriod;
+}
+
+}  // namespace
+
+bool Scrubber::is_object_damaged(const StoreContext& context, std::uint64_t object_id, double mib_per_second) {
+  try {
+    ObjectSender sender(context, {object_id});
+    for (proto::CopyChunk chunk; sender.read_chunk(chunk);) {
+      rate_limiter_.wait_for_bytes(runtime_, chunk.rows().size(), mib_per_second);
+    }
+    return false;
+  } catch (const Error& error) {
+    if (error.get_code() == ErrorCode::kCancelled || error.get_code() == ErrorCode::kResourceExhausted) throw;
+    spdlog::warn("object_id={:016x} of site={} in dataset={:?} is unreadable: {}", object_id, context.site,
+                 context.dataset, error.what());
+    return true;
+  }
+}
+
+void Scrubber::scan_object(const StoreContext& context, const proto::SiteView& view, const proto::LiveObject& live,
+                           const std::vector<std::filesystem::path>& paths, bool is_requested, DatasetState& state) {
+  const std::uint64_t object_id = live.object_id();
+  const Milliseconds now = runtime_.get_unix_time();
+  const auto known = state.objects.find(object_id);
+  const bool is_new = known == state.objects.end();
+  const ObjectStatus status = read_object_status(context.directory, object_id, paths, is_new);
+  ObjectState object = is_new ? ObjectState{status.checksum, now} : known->second;
+  if (is_requested || (is_new && !status.is_as_written) || status.checksum != object.status_checksum ||
+      count_periods(object_id, now) != count_periods(object_id, object.verification_unix_time) ||
+      (live.is_damaged() && now >= object.verification_unix_time + object.retry_delay)) {
+    const bool is_damaged = is_object_damaged(context, object_id, view.copy_settings().mib_per_second());
+    object = {status.checksum, now, is_damaged ? std::max(2 * object.retry_delay, kScanInterval) : Milliseconds(0),
+              is_damaged};
+    state.needs_synchronization |= is_damaged != live.is_damaged();
+  }
+  state.objects[object_id] = object;
+}
+
+bool Scrubber::scan_dataset(const HeldDataset& held, bool is_requested, DatasetState& state) {
+  const StoreContext context = store_.locate_site(held.site).locate_dataset(held.dataset);
+  const std::optional<proto::SiteView> view = read_site_view(context);
+  if (view && !view->has_copy_settings()) return false;
+  // The catalog may have objects here that an older view lacks.
+  const std::uint64_t watermark_index = view ? view->watermark().index() : 0;
+  state.needs_synchronization |=
+      watermark_index < std::exchange(state.watermark_index, watermark_index) || !view || is_requested;
+  if (view) {
+    DatasetListing listing = context.directory.list_files();
+    // A job may be waiting, so it is not delayed by reading the other objects.
+    const std::set<std::uint64_t> suspect_ids =
+        is_requested ? list_objects_with_lost_files(context, *view) : std::set<std::uint64_t>();
+    std::set<std::uint64_t> object_ids;
+    for (const proto::LiveObject& live : view->live_objects()) {
+      if (live.is_superseded()) continue;
+      object_ids.insert(live.object_id());
+      scan_object(context, *view, live, listing.objects[live.object_id()],
+                  suspect_ids.empty() ? is_requested : suspect_ids.contains(live.object_id()), state);
+    }
+    std::erase_if(state.objects, [&](const auto& entry) { return !object_ids.contains(entry.first); });
+  }
+  if (!state.needs_synchronization) return true;
+  context.directory.create_if_new();
+  std::unique_ptr<FileLock> lock = context.directory.try_lock_writer();
+  if (!lock) return true;
+  proto::CatalogRequest results;
+  for (const auto& [object_id, object] : state.objects) {
+    if (object.is_damaged == true) results.mutable_listing()->add_damaged_object_ids(object_id);
+    if (object.is_damaged == false) results.mutable_listing()->add_intact_object_ids(object_id);
+  }
+  const std::unique_ptr<CatalogClient> catalog = open_catalog_(held.dataset, held.site);
+  LockedDataset(context, std::move(lock), *catalog).synchronize(results);
+  for (auto& [object_id, object] : state.objects) {
+    object.is_damaged.reset();
+    object.is_reported_unreadable = false;
+  }
+  state.needs_synchronization = false;
+  return true;
+}
+
+void Scrubber::report_unreadable_objects(const HeldDataset& held, DatasetState& state) {
+  const DatasetDirectory directory = store_.locate_site(held.site).locate_dataset(held.dataset).directory;
+  proto::CatalogRequest request;
+  for (const auto& [object_id, object] : state.objects) {
+    if (object.is_reported_unreadable) continue;
+    try {
+      std::ignore = read_object_header(directory, object_id);
+    } catch (const Error& error) {
+      if (error.get_code() != ErrorCode::kResourceExhausted)
+        request.mutable_listing()->add_damaged_object_ids(object_id);
+    }
+  }
+  if (!request.has_listing()) return;
+  open_catalog_(held.dataset, held.site)->send_request(request);
+  spdlog::warn("object_count={} of site={} in dataset={:?} are unreadable", request.listing().damaged_object_ids_size(),
+               held.site, held.dataset);
+  for (const std::uint64_t object_id : request.listing().damaged_object_ids())
+    state.objects.at(object_id).is_reported_unreadable = true;
+  // Once the disk returns, its view must show the damage, so that the objects are verified again.
+  state.needs_synchronization = true;
+}
+
+void Scrubber::scan_disk() {
+  const auto run_step = [](const auto& step) {
+    try {
+      step();
+      return true;
+    } catch (const Error& error) {
+      if (error.get_code() == ErrorCode::kCancelled) throw;
+      spdlog::debug("cannot yet verify the store: {}", error.what());
+      return false;
+    }
+  };
+  run_step([&] {
+    for (const DatasetDirectory& directory : store_.list_directories()) {
+      const std::optional<proto::SiteView> view = read_view(directory);
+      if (!view || !view->has_copy_settings()) continue;
+      // Another site's disk has its views in the wrong directories.
+      if (store_.locate_site(view->site()).locate_dataset(view->dataset()).directory.get_path() ==
+          directory.get_path()) {
+        datasets_[{view->dataset(), view->site()}];
+      }
+    }
+  });
+  const std::set<HeldDataset> requests = std::exchange(*requests_.lock(), {});
+  for (auto entry = datasets_.begin(); entry != datasets_.end();) {
+    bool is_needed = true;
+    if (!run_step([&] { is_needed = scan_dataset(entry->first, requests.contains(entry->first), entry->second); })) {
+      run_step([&] { report_unreadable_objects(entry->first, entry->second); });
+    }
+    entry = is_needed ? std::next(entry) : datasets_.erase(entry);
+  }
+}
+
+void Scrubber::run_scans(const std::stop_token& stop_token) {
+  const TaskScope scope({.stop_token = stop_token});
+  while (!stop_token.stop_requested()) {
+    try {
+      scan_disk();
+    } catch (const std::exception& error) {
+      if (!stop_token.stop_requested()) spdlog::error("cannot verify the store: {}", error.what());
+    }
+    Milliseconds interval = kScanInterval;
+    for (const auto& [held, state] : datasets_) interval += std::ssize(state.objects) * kScanIntervalPerObject;
+    runtime_.sleep_for(interval, stop_token);
+  }
+}
+
+}  // namespace coreset

@@ -1,0 +1,2 @@
+find_package(nlohmann_json CONFIG REQUIRED)
+add_coreset_library(synthetic LIBRARIES coreset_codec coreset_formats nlohmann_json::nlohmann_json)

@@ -1,0 +1,90 @@
+"""ingest --partition DAY --append."""
+
+import numpy as np
+import pyarrow.parquet as pq
+import pytest
+from fleet import Fleet, make_rows, write_table
+
+import coreset
+
+A, B, C = Fleet.SITES
+DAY_1, DAY_2 = "2030-01-01", "2030-01-02"
+
+
+def write_late_rows(directory, ids):
+    return write_table(directory / "late.parquet", shopper=ids, embedding=np.outer(ids, np.ones(6) / 512).tolist())
+
+
+def get_row_counts(fleet, site=A):
+    (entry,) = (entry for entry in fleet.client.list_partitions() if entry["site"] == site)
+    return {partition["name"]: partition["row_count"] for partition in entry["partitions"]}
+
+
+def test_late_rows_at_some_sites_are_part_of_their_day_in_ranges_labels_and_drops(fleet, rows):
+    for day in (1, 2):
+        fleet.finish_operation(fleet.client.ingest_files(fleet.write_day(day, rows), id_column="shopper"))
+    late_root = fleet.input_root / "late"
+    write_late_rows(late_root / A, [2000, 2001, 2002])
+    write_late_rows(late_root / C, [2003])
+    (late_root / B).mkdir()
+    options = {"all_sites": True, "partition": DAY_1, "append": True, "id_column": "shopper", "register": True}
+    assert [fleet.run_json("ingest", f"{late_root}/{{site}}", **options)["added_row_count"] for _ in range(2)] == [4, 0]
+    # The day's own ingest may be repeated too.
+    operation = fleet.client.ingest_files(f"{fleet.input_root}/{{site}}", id_column="shopper")
+    assert fleet.finish_operation(operation)["removed_row_count"] == 0
+
+    assert fleet.run_job(first_partition=DAY_2)["point_count"] == 300
+    report = fleet.run_job(first_partition=DAY_1, last_partition=DAY_1)
+    assert (report["point_count"], report["last_partition_read"]) == (304, DAY_1)
+    labels = fleet.finish_job(fleet.client.assign_labels(fleet.run_job()["job_id"]))
+    output = f"{fleet.output_root}/{{site}}.parquet"
+    fleet.finish_operation(fleet.client.export_labels(labels["job_id"], output, last_partition=DAY_1))
+    table = pq.read_table(fleet.output_root / f"{A}.parquet").to_pydict()
+    assert table["id"] == [*range(100), 2000, 2001, 2002]
+    assert set(table["partition"]) == {DAY_1}
+
+    assert fleet.finish_operation(fleet.client.drop_partitions(before=DAY_2))["removed_row_count"] == 304
+    assert fleet.list_partition_names() == [[DAY_2]] * 3
+    with pytest.raises(coreset.ConflictError, match="superseded"):
+        fleet.ingest_rows(A, late_root / A, partition=DAY_1, append=True, id_column="shopper")
+
+
+def test_an_append_counts_once_and_ends_with_its_partition(fleet):
+    first, second = make_rows(5), make_rows(7)
+    with pytest.raises(coreset.NotFoundError, match="without --append first"):
+        fleet.ingest_rows(A, first, partition=DAY_1, append=True)
+    for day in (DAY_1, DAY_2):
+        fleet.ingest_rows(A, make_rows(20), partition=day)
+    for late_rows in (first, second, first, first[::-1], make_rows(20)):
+        fleet.ingest_rows(A, late_rows, partition=DAY_1, append=True)
+    for _ in range(2):
+        fleet.ingest_rows(A, first, partition=DAY_1, append=True, key="again")
+        fleet.ingest_rows(A, first, partition=DAY_2, append=True)
+    appends = {f"{DAY_1}+00000001": 5, f"{DAY_1}+00000002": 7, f"{DAY_1}+00000003": 5}
+    assert get_row_counts(fleet) == {DAY_1: 20, **appends, DAY_2: 20, f"{DAY_2}+00000001": 5}
+
+    assert fleet.ingest_rows(A, make_rows(30), partition=DAY_1)["removed_row_count"] == 37
+    with pytest.raises(coreset.ConflictError, match="superseded"):
+        fleet.ingest_rows(A, second, partition=DAY_1, append=True)
+    fleet.ingest_rows(A, make_rows(9), partition=DAY_1, append=True)
+    fleet.ingest_rows(A, make_rows(20), partition=DAY_2, purge=True)
+    assert get_row_counts(fleet) == {DAY_1: 30, f"{DAY_1}+00000004": 9, DAY_2: 20}
+    assert not any(first[0].tobytes() in path.read_bytes() for path in fleet.get_disk(A).rglob("*.rows"))
+    with pytest.raises(coreset.InvalidArgumentError, match="marks appends"):
+        fleet.ingest_rows(A, second, partition=f"{DAY_1}+00000009")
+
+
+def test_a_changed_directory_replaces_only_late_rows_that_came_from_it(fleet, tmp_path):
+    day = tmp_path / f"dt={DAY_1}"
+    write_late_rows(day / "first", [1, 2, 3])
+    options = {"id_column": "shopper"}
+    fleet.ingest_rows(A, day, **options)
+    fleet.ingest_rows(A, write_late_rows(day / "second", [4]), partition=DAY_1, append=True, **options)
+    fleet.ingest_rows(A, day, **options)
+    assert get_row_counts(fleet) == {DAY_1: 4}
+
+    fleet.ingest_rows(A, write_late_rows(tmp_path / "elsewhere", [5]), partition=DAY_1, append=True, **options)
+    write_late_rows(day / "third", [6])
+    with pytest.raises(coreset.ConflictError, match="another directory"):
+        fleet.ingest_rows(A, day, **options)
+    assert sum(get_row_counts(fleet).values()) == 5
