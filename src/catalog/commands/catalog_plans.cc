@@ -78,7 +78,7 @@ proto::CatalogEntry plan_job_pin(const CatalogState& state, const std::string& j
 
 proto::CatalogEntry plan_job_result(const CatalogState& state, const std::string& job_id) {
   const JobPin* job = state.find_job(job_id);
-  if (job == nullptr || job->has_result) return {};
+  if (job == nullptr || job->has_result || job->end) return {};
   proto::CatalogEntry entry = make_job_entry(proto::JobChange::KIND_PIN, job_id);
   proto::JobChange& change = *entry.mutable_job_changes(0);
   change.set_dataset(job->dataset);
@@ -91,6 +91,14 @@ proto::CatalogEntry plan_job_release(const CatalogState& state, const std::strin
   const JobPin* job = state.find_job(job_id);
   if (job == nullptr || job->is_released) return {};
   return make_job_entry(proto::JobChange::KIND_RELEASE, job_id);
+}
+
+proto::CatalogEntry plan_job_end(const CatalogState& state, const std::string& job_id, const proto::JobEnd& end) {
+  const JobPin* job = state.find_job(job_id);
+  if (job != nullptr && (job->end || job->is_deleted)) return {};
+  proto::CatalogEntry entry = make_job_entry(proto::JobChange::KIND_RELEASE, job_id);
+  *entry.mutable_job_changes(0)->mutable_end() = end;
+  return entry;
 }
 
 proto::CatalogEntry plan_job_deletion(const CatalogState& state, const std::string& job_id) {

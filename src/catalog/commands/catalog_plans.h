@@ -14,10 +14,12 @@ namespace coreset {
 [[nodiscard]] proto::CatalogEntry plan_job_pin(const CatalogState& state, const std::string& job_id,
                                                const std::string& dataset, const proto::VersionList& versions,
                                                std::int64_t unix_ms);
-// Sets has_result, if the job has a pin.
+// Sets has_result, if the job has a pin and has not ended.
 [[nodiscard]] proto::CatalogEntry plan_job_result(const CatalogState& state, const std::string& job_id);
 [[nodiscard]] proto::CatalogEntry plan_job_release(const CatalogState& state, const std::string& job_id);
-// The job need not have a pin.
+// Both release the job's pin, and refuse any later one. The job need not have a pin.
+[[nodiscard]] proto::CatalogEntry plan_job_end(const CatalogState& state, const std::string& job_id,
+                                               const proto::JobEnd& end);
 [[nodiscard]] proto::CatalogEntry plan_job_deletion(const CatalogState& state, const std::string& job_id);
 
 // Removes and revokes all of the site's partitions, and refuses its ingests until plan_site_return.

@@ -78,7 +78,11 @@ void CatalogState::apply_job_change(const proto::JobChange& change) {
   if (change.kind() != proto::JobChange::KIND_PIN) {
     for (const JobPin::Selection& selection : job.selections) release_selection(job, selection);
     job.is_released = true;
-    job.is_deleted |= change.kind() == proto::JobChange::KIND_DELETE;
+    if (change.has_end()) job.end = change.end();
+    if (change.kind() == proto::JobChange::KIND_DELETE && !job.is_deleted) {
+      job.is_deleted = true;
+      deleted_jobs_.push_back(&job);
+    }
     return;
   }
   if (job.dataset.empty() && !change.series().empty()) {

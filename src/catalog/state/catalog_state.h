@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <map>
 #include <memory>
+#include <optional>
 #include <set>
 #include <string>
 #include <unordered_map>
@@ -12,7 +13,8 @@
 
 namespace coreset {
 
-// A job that has pinned partitions, or is deleted. It stays after its release, for its report, reruns and purges.
+// A job that has pinned partitions, has ended without a result, or is deleted. It stays after its release, for its
+// report, reruns and purges.
 struct JobPin {
   struct Selection {
     const SiteState* site = nullptr;
@@ -25,6 +27,7 @@ struct JobPin {
   };
 
   std::string job_id;
+  // Empty if the job has never had a pin.
   std::string dataset;
   // Of its last pin.
   std::int64_t pin_unix_ms = 0;
@@ -32,6 +35,8 @@ struct JobPin {
   std::vector<Selection> selections;
   // Whether the job is in a series and may have been done, whatever a restored job store says.
   bool has_result = false;
+  // Set once the job has ended without a result. It then never runs again.
+  std::optional<proto::JobEnd> end;
   bool is_released = false;
   bool is_deleted = false;
 
@@ -82,6 +87,8 @@ class CatalogState {
   [[nodiscard]] const JobPin* find_job_by_digest(std::string_view job_digest) const;
   // By compute_digest of the job's ID.
   [[nodiscard]] const std::map<std::string, JobPin, std::less<>>& get_jobs() const { return jobs_; }
+  // In the order of their deletions.
+  [[nodiscard]] const std::vector<const JobPin*>& get_deleted_jobs() const { return deleted_jobs_; }
 
  private:
   SiteState& open_site(const std::string& dataset, const std::string& site);
@@ -93,6 +100,7 @@ class CatalogState {
   std::uint64_t import_index_ = 0;
   std::map<std::string, DatasetCatalog, std::less<>> datasets_;
   std::map<std::string, JobPin, std::less<>> jobs_;
+  std::vector<const JobPin*> deleted_jobs_;
   std::set<PartitionRuns> interned_runs_;
 };
 
