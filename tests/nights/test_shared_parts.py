@@ -17,6 +17,7 @@ from harness.product import read_output
 
 DAY_SHAPE = Shape(12_000, 64, 16)
 WINDOW_DAY_COUNT = 12
+DATA_LOSS_EXIT_STATUS = 9
 
 
 class Nights:
@@ -49,6 +50,11 @@ class Nights:
             output.report["job_id"],
             later_output.report["job_id"],
         )
+
+    def expect_rerun_data_loss(self, output, damaged_output):
+        with pytest.raises(CommandError, match=f"job_id={damaged_output.report['job_id']}, which is damaged") as error:
+            self.run_command("rerun", output.report["job_id"], wait=True)
+        assert error.value.exit_status == DATA_LOSS_EXIT_STATUS
 
     def has_inherited_clusters(self, output):
         statement = "SELECT holder_id <> job_id FROM blobs WHERE job_id = ? AND key = 'partition_centers'"
@@ -134,10 +140,23 @@ def test_inherited_moments_calibrate_like_those_of_all_rows_which_replace_them_a
         assert compute_cost(inherited, centers) == pytest.approx(compute_cost(exact, centers), rel=1e-3)
 
     # The damage has changed the weights, so a rerun must not report them as the original's.
-    with pytest.raises(CommandError, match=r"gave digest=\w+, expected"):
-        nights.run_command("rerun", inherited.report["job_id"], wait=True)
+    nights.expect_rerun_data_loss(inherited, first)
     nights.damage_parts(first, "IN", inherited)
     assert_equal_outputs(nights.run_night(1, first), exact)
+
+
+@pytest.mark.parametrize("key_pattern", ["plan", "moments", "coreset/%/index/%"])
+def test_rerun_reports_data_loss_only_if_its_original_has_used_the_damaged_blob(nights, key_pattern):
+    first = nights.run_night(0, None)
+    inherited = nights.run_night(1, first)
+    nights.execute(
+        "UPDATE chunks SET checksum = 0 WHERE job_id = ? AND key LIKE ?", first.report["job_id"], key_pattern
+    )
+    after_damage = nights.run_night(1, first)
+
+    nights.expect_rerun_data_loss(inherited, first)
+    rerun = json.loads(nights.run_command("rerun", after_damage.report["job_id"], wait=True, json=True))
+    assert_equal_outputs(nights.fetch_output(rerun["job_id"]), after_damage)
 
 
 def test_inherited_night_is_calibrated_if_a_small_distant_group_holds_most_of_a_clusters_cost(tmp_path):

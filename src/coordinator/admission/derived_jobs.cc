@@ -129,7 +129,8 @@ proto::JobRecord make_rerun_record(const ClusterConfig& config, const CatalogSta
     update_regions(config, state.get_dataset(source.specification().parameters().dataset()), true, record);
   }
   record.set_start_job_id(source.start_job_id());
-  record.set_plan_source_job_id(source.plan_source_job_id());
+  // An abandoned plan leaves no trace in the result, and a rerun would have to transfer all of its rows.
+  if (source.result().plan().is_inherited()) record.set_plan_source_job_id(source.plan_source_job_id());
   record.mutable_original()->set_job_id(source.specification().job_id());
   record.mutable_original()->set_digest(source.result().digest());
   record.mutable_original()->set_algorithm_version(source.specification().algorithm_version());

@@ -23,13 +23,23 @@ constexpr Milliseconds kMemoryPollInterval{100};
 constexpr Milliseconds kReleaseTimeout = std::chrono::days(1);
 constexpr Milliseconds kOverdueReleaseDelay = std::chrono::hours(1);
 
-void check_rerun_digest(const proto::JobRecord& record, const proto::JobResult& result) {
+// A job computes anew what it cannot read from the source of its plan, which changes its digest.
+void check_rerun_digest(const proto::JobRecord& record, const JobSources& sources, const proto::JobResult& result) {
   const proto::OriginalJob& original = record.original();
-  if (record.has_original() && original.algorithm_version() == kAlgorithmVersion &&
-      original.digest() != result.digest()) {
-    throw Error(ErrorCode::kInternal, "the rerun of job_id={} gave digest={}, expected {} (algorithm_version={})",
-                original.job_id(), result.digest(), original.digest(), kAlgorithmVersion);
+  if (!record.has_original() || original.algorithm_version() != kAlgorithmVersion ||
+      original.digest() == result.digest())
+    return;
+  try {
+    if (const SourceJob* source = sources.plan_source) {
+      for (const std::string& key : source->result.blob_keys()) load_required_blob(source->coreset_blobs, key);
+    }
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::kDataLoss) throw;
+    throw Error(ErrorCode::kDataLoss, "cannot rerun job_id={}: it inherited from job_id={}, which is damaged: {}",
+                original.job_id(), record.plan_source_job_id(), error.what());
   }
+  throw Error(ErrorCode::kInternal, "the rerun of job_id={} gave digest={}, expected {} (algorithm_version={})",
+              original.job_id(), result.digest(), original.digest(), kAlgorithmVersion);
 }
 
 // The leader that stored `specification` may have been in another region than this one, and have known other relays.
@@ -72,7 +82,9 @@ void reserve_reservoirs(const LeaderContext& leader, ActiveJob& job, std::span<c
   size = compute_job_size(record.specification(), record.versions(), size.region_shares);
   check_memory(size, leader.config.limits);
   size.memory.relay_bytes = std::min(size.memory.relay_bytes, leader.config.limits.relay_memory_bytes);
-  // Only jobs that have their memory count, so no two jobs wait for each other.
+  // Only jobs that have their memory count, so no two jobs wait for each other. The relays have freed the reservoirs of
+  // a plan that this job has abandoned.
+  job.region_shares.clear();
   const auto count_reserved_bytes = [&] {
     std::uint64_t size_bytes = 0;
     for (const auto& [job_id, other] : *jobs) {
@@ -105,7 +117,7 @@ void compute_job(const LeaderContext& leader, ActiveJob& job, const proto::JobRe
   const LoadedSources sources(leader.store, leader.runtime, job.context, record, job.stop_source.get_token());
   proto::JobResult result = job.get_runner()->compute_result(record.versions(), sources.get_sources());
   if (!record.specification().parameters().initial_centers_digest().empty()) result.add_blob_keys(kInitialCentersKey);
-  check_rerun_digest(record, result);
+  check_rerun_digest(record, sources.get_sources(), result);
   if (!record.series().empty()) {
     job.context.retry_operation([&] {
       leader.catalog.commit_entry([&](const CatalogState& state) { return plan_job_result(state, job.job_id); });
