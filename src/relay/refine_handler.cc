@@ -1,7 +1,9 @@
+#include <algorithm>
 #include <optional>
 
 #include "algorithm/refinement/region_refinement.h"
 #include "algorithm/refinement/shared_centers.h"
+#include "base/bytes.h"
 #include "base/error.h"
 #include "relay/anchor_handler.h"
 #include "relay/sample_handlers.h"
@@ -19,7 +21,10 @@ class StoredLabels final : public LabelCache {
 
   File open_file(std::size_t slice_index) override {
     const std::shared_ptr<const SliceFile> file = store_.open_file(owner_, make_key(slice_index));
-    return {file ? file->get_bytes() : std::string_view(), file};
+    if (!file) return {};
+    const auto copy = std::make_shared<Buffer<char>>(file->get_bytes().size());
+    std::ranges::copy(file->get_bytes(), copy->begin());
+    return {view_bytes(*copy), copy};
   }
 
   void store_file(std::size_t slice_index, const std::function<void(const ByteSink&)>& write) override {

@@ -73,6 +73,7 @@ std::shared_ptr<JobStates> RelayJob::open_states(std::uint64_t epoch, std::size_
       throw Error(ErrorCode::kConflict, "cannot serve setup_index={}: a later request has superseded it", setup_index);
     current->states = std::make_shared<JobStates>();
   }
+  if (current->states->is_damaged) current->states = std::make_shared<JobStates>();
   current->position = std::max(current->position, position);
   return current->states;
 }
@@ -106,7 +107,12 @@ std::string RelayJob::compute_payload(const proto::RelayCall& call, const proto:
     if (log->bytes.get_scope(log->stored_size) != proto::ENTRY_SCOPE_JOB)
       store_entry(context, log->bytes.get_entry(log->stored_size));
   }
-  return handle_step(context);
+  try {
+    return handle_step(context);
+  } catch (const Error& error) {
+    if (!states->is_damaged) throw;
+    throw Error(ErrorCode::kUnavailable, "the relay must load its reservoir again: {}", error.what());
+  }
 }
 
 void RelayJob::send_range(const proto::RelayCall& call, const std::string& payload, std::uint64_t offset,

@@ -51,7 +51,7 @@ class RelaySiteChannel final : public SiteChannel {
 class StoredSlices final : public SliceCache {
  public:
   explicit StoredSlices(const StepContext& context)
-      : store_(context.shared_states.slice_store), owner_(get_slice_owner(context)) {}
+      : store_(context.shared_states.slice_store), owner_(get_slice_owner(context)), states_(context.states) {}
 
   Contents open_slice(const std::string& key) override { return view_file(store_.open_file(owner_, add_version(key))); }
 
@@ -66,6 +66,7 @@ class StoredSlices final : public SliceCache {
   }
 
   void check_space(std::uint64_t size_bytes) override { store_.check_space(owner_, size_bytes); }
+  void report_damage() override { states_.is_damaged = true; }
 
  private:
   struct SinkWriter final : Writer {
@@ -84,6 +85,7 @@ class StoredSlices final : public SliceCache {
 
   SliceStore& store_;
   SliceOwner owner_;
+  JobStates& states_;
 };
 
 ReservoirInputs read_inputs(const StepContext& context) {
@@ -121,7 +123,8 @@ class AnchorFile {
   void load_anchors(ReservoirInputs& inputs) const {
     const auto file = store_.open_file(owner_, key_);
     if (!file || file->get_bytes().size() < sizeof(std::uint64_t)) return;
-    ByteReader reader(file->get_bytes(), "the stored anchors");
+    const std::string bytes(file->get_bytes());
+    ByteReader reader(bytes, "the stored anchors");
     const auto checksum = reader.read_value<std::uint64_t>();
     const std::string_view payload = reader.read_bytes(reader.get_remaining_size());
     if (compute_checksum(payload) != checksum) return;

@@ -198,7 +198,6 @@ struct SliceStore::State {
     const bool is_readable = try_disk_operation([&] {
       const std::filesystem::path path = directory / entry.name.format_name();
       const std::unique_ptr<File> file = file_system->open_file(path);
-      // Reading the mapping of a truncated file would raise SIGBUS.
       if (!entry.mapping || file->get_status() != entry.status) entry.mapping = std::make_shared<MappedFile>(*file);
       // On a read-only disk, the file keeps its owner.
       try_disk_operation([&] {

@@ -21,7 +21,8 @@ struct SliceOwner {
   std::uint64_t memory_bytes = 0;
 };
 
-// Immutable bytes, aligned to 64. They stay readable while the object exists, even if the store removes their file.
+// Bytes that are aligned to 64. They stay readable while the object exists, even if the store removes their file.
+// Damage to the file may change them at any time, so a reader copies what it needs and verifies the copy.
 class SliceFile {
  public:
   virtual ~SliceFile() = default;

@@ -1,9 +1,11 @@
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <mutex>
 #include <vector>
 
+#include "base/error.h"
 #include "base/guarded.h"
 #include "base/runtime.h"
 #include "proto/protocol.pb.h"
@@ -17,15 +19,24 @@ namespace coreset {
 template <typename State>
 class StepState {
  public:
-  // Default-constructs the state on first use. The lock may be held while sites are called.
+  StepState() = default;
+  // `is_damaged` must outlive the object.
+  explicit StepState(const std::atomic<bool>* is_damaged) : is_damaged_(is_damaged) {}
+
+  // Default-constructs the state on first use. The lock may be held while sites are called. Throws kDataLoss once
+  // `is_damaged` is set.
   Locked<State> lock() {
     std::unique_lock lock(mutex_);
     if (!state_) state_ = std::make_shared<State>();
     lock.unlock();
-    return {mutex_, *state_};
+    Locked<State> state(mutex_, *state_);
+    if (is_damaged_ != nullptr && *is_damaged_)
+      throw Error(ErrorCode::kDataLoss, "an earlier request has met a damaged slice");
+    return state;
   }
 
  private:
+  const std::atomic<bool>* is_damaged_ = nullptr;
   std::mutex mutex_;
   std::shared_ptr<State> state_;
 };
@@ -33,12 +44,15 @@ class StepState {
 // One job's states under one setup. A state may refer to those before it, and its lock may be held while theirs are
 // taken.
 struct JobStates {
-  StepState<struct PinState> pin;
-  StepState<struct ScanState> scan;
-  StepState<struct SampleState> sample;
-  StepState<struct AnchorState> anchors;
-  StepState<struct CoresetState> coreset;
-  StepState<struct RefineState> refine;
+  // Set if a step has met a damaged slice, and so may have left its state half updated. The next request then gets new
+  // states, as after a restart.
+  std::atomic<bool> is_damaged = false;
+  StepState<struct PinState> pin{&is_damaged};
+  StepState<struct ScanState> scan{&is_damaged};
+  StepState<struct SampleState> sample{&is_damaged};
+  StepState<struct AnchorState> anchors{&is_damaged};
+  StepState<struct CoresetState> coreset{&is_damaged};
+  StepState<struct RefineState> refine{&is_damaged};
 };
 
 // The states that all jobs of a relay process share.

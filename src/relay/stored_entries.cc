@@ -30,7 +30,7 @@ void load_entries(const proto::LogSuffix& suffix, std::string_view job_id, Share
     if (!entry.has_cache_digest() || shared_states.entry_cache.find_entry(entry.cache_digest())) continue;
     const auto file = shared_states.slice_store.read_file(make_entry_key(entry.cache_digest()));
     // The cache computes the digest itself, so a damaged file remains a miss.
-    if (file) shared_states.entry_cache.add_entry(file->get_bytes(), job_id);
+    if (file) shared_states.entry_cache.add_entry(std::string(file->get_bytes()), job_id);
   }
 }
 

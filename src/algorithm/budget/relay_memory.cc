@@ -12,7 +12,7 @@ RelayMemory estimate_relay_memory(const JobShape& shape, double region_share) {
   // For messages and for the codec.
   const std::uint64_t buffer_bytes =
       std::min(row_count * (16 * plan.dimension + 500), (256UL << 20) + (64UL << 10) * plan.dimension);
-  const std::uint64_t table_bytes = 190 * row_count + 55 * plan.dimension * plan.k;
+  const std::uint64_t table_bytes = 198 * row_count + 55 * plan.dimension * plan.k;
   // The tables that every pass reads must stay resident.
   return {.peak_bytes = buffer_bytes + table_bytes, .movable_bytes = table_bytes / 2};
 }

@@ -11,7 +11,7 @@
 // What the writer and the reader of a slice share. docs/encodings.md describes the bytes.
 namespace coreset {
 
-inline constexpr std::uint32_t kSliceFormatVersion = 1;
+inline constexpr std::uint32_t kSliceFormatVersion = 2;
 // A block fits the L2 cache, so that it is read from memory once for its checksum and its validation.
 inline constexpr std::size_t kMaxSliceBlockRowCount = 1024;
 // Of a block and of each of its arrays.
@@ -20,7 +20,9 @@ inline constexpr std::size_t kSliceAlignment = 64;
 inline constexpr float kFloat32Scale = -1;
 
 struct SliceBlockEntry {
-  std::uint64_t checksum;
+  // Of the block before its rows, and of the rest.
+  std::uint64_t column_checksum;
+  std::uint64_t row_checksum;
   std::uint32_t row_count;
   std::uint32_t float32_row_count;
 };
@@ -35,6 +37,10 @@ struct SliceFooter {
   std::uint64_t checksum;
 };
 
+inline std::uint32_t compute_row_checksum(std::string_view bytes) {
+  return static_cast<std::uint32_t>(compute_checksum(bytes));
+}
+
 constexpr std::size_t align_slice_size(std::size_t size_bytes) {
   return (size_bytes + kSliceAlignment - 1) / kSliceAlignment * kSliceAlignment;
 }
@@ -44,11 +50,13 @@ struct SliceBlockLayout {
   SliceBlockLayout(const SliceBlockEntry& entry, std::size_t dimension) {
     const Reservoir columns;
     for_each_column([&](auto column) { scales += align_slice_size(entry.row_count * sizeof((columns.*column)[0])); });
-    rows = scales + align_slice_size(entry.row_count * sizeof(float));
+    row_checksums = scales + align_slice_size(entry.row_count * sizeof(float));
+    rows = row_checksums + align_slice_size(entry.row_count * sizeof(std::uint32_t));
     end = rows + align_slice_size((entry.row_count + (sizeof(float) - 1) * entry.float32_row_count) * dimension);
   }
 
   std::size_t scales = 0;
+  std::size_t row_checksums = 0;
   std::size_t rows = 0;
   std::size_t end = 0;
 };

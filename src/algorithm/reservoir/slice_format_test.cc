@@ -1,9 +1,11 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <array>
 
 #include "algorithm/clusters/cluster_moments.h"
 #include "algorithm/reservoir/test_slices.h"
+#include "base/bytes.h"
 #include "kernels/distance.h"
 #include "kernels/instruction_set.h"
 
@@ -44,7 +46,7 @@ TEST(SliceFormatTest, RowTakesOneBytePerValueUnlessThatWouldDoubleItsNoise) {
   Reservoir source = draw_test_rows(anchors, 1024, random);
 
   std::ranges::fill(source.noise_costs, 1);
-  EXPECT_LT(write_test_slice("a", anchors, source).size(), 1024 * (256 + 60));
+  EXPECT_LT(write_test_slice("a", anchors, source).size(), 1024 * (256 + 64));
   std::ranges::fill(source.noise_costs, 1e-3);
   EXPECT_GT(write_test_slice("a", anchors, source).size(), 1024 * 256 * sizeof(float));
 }
@@ -76,6 +78,33 @@ TEST(SliceFormatTest, DamagedOrForeignSliceDoesNotOpen) {
     ASSERT_FALSE(open_slice("a", anchors, bytes.substr(0, position), nullptr)) << position;
     ASSERT_FALSE(open_slice("a", anchors, bytes.substr(position + 1), nullptr)) << position;
   }
+}
+
+TEST(SliceFormatTest, DamageAfterOpeningIsReportedOrChangesNothing) {
+  RandomStream random{4};
+  const Matrix anchors = draw_test_anchors(5, 9, random);
+  std::string bytes = write_test_slice("a", anchors, draw_test_rows(anchors, 30, random));
+  const std::array slices{open_slice("a", anchors, bytes, nullptr).value()};
+  const Reservoir expected = open_reservoir(slices, anchors);
+  const Matrix expected_points = read_all_rows(expected.points);
+  std::size_t report_count = 0;
+  std::size_t error_count = 0;
+
+  for (char& byte : bytes) {
+    byte ^= 4;
+    try {
+      const Reservoir actual = open_reservoir(slices, anchors, [&] { ++report_count; });
+      ASSERT_EQ(read_all_rows(actual.points), expected_points);
+      for_each_column([&](auto column) { ASSERT_EQ(view_bytes(actual.*column), view_bytes(expected.*column)); });
+    } catch (const Error& error) {
+      ASSERT_EQ(error.get_code(), ErrorCode::kDataLoss);
+      ++error_count;
+    }
+    byte ^= 4;
+  }
+
+  EXPECT_GT(error_count, bytes.size() / 2);
+  EXPECT_EQ(report_count, error_count);
 }
 
 TEST(SliceFormatTest, SearchesAndMomentsOfEncodedRowsEqualThoseOfTheirMatrix) {

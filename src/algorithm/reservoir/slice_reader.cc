@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <atomic>
 #include <cstring>
+#include <ranges>
 #include <utility>
 
 #include "algorithm/reservoir/residual_codes.h"
@@ -23,17 +24,31 @@ class SliceRowDecoder final : public RowDecoder {
     const char* bytes;
     float scale;
     std::uint32_t anchor;
+    std::uint32_t checksum;
   };
 
-  explicit SliceRowDecoder(MatrixView anchors) : anchors_(anchors) {}
+  SliceRowDecoder(MatrixView anchors, std::function<void()> report_damage)
+      : anchors_(anchors), report_damage_(std::move(report_damage)) {}
+
+  void check_checksum(std::uint64_t actual, std::uint64_t expected) const {
+    if (actual == expected) [[likely]]
+      return;
+    report_damage_();
+    throw Error(ErrorCode::kDataLoss, "a slice of the relay was damaged while in use: checksum={:x}, expected {:x}",
+                actual, expected);
+  }
 
   void decode_row(std::size_t index, std::span<float> output) const override {
     const Row& row = rows[index];
     if (row.scale == kFloat32Scale) {
       std::memcpy(output.data(), row.bytes, output.size_bytes());
+      check_checksum(compute_row_checksum(view_bytes(output)), row.checksum);
     } else {
-      decode_residual(reinterpret_cast<const std::int8_t*>(row.bytes), row.scale, anchors_.get_row(row.anchor).data(),
-                      output);
+      thread_local std::vector<std::int8_t> codes;
+      codes.resize(anchors_.dimension);
+      std::memcpy(codes.data(), row.bytes, codes.size());
+      check_checksum(compute_row_checksum(view_bytes(codes)), row.checksum);
+      decode_residual(codes.data(), row.scale, anchors_.get_row(row.anchor).data(), output);
     }
   }
 
@@ -61,26 +76,40 @@ class SliceRowDecoder final : public RowDecoder {
 
  private:
   MatrixView anchors_;
+  std::function<void()> report_damage_;
 };
 
-// Writes the block's columns to `reservoir` from `first_row` on, and returns its scales.
-std::vector<float> read_columns(const EncodedSlice::Block& block, std::size_t first_row, Reservoir& reservoir) {
-  ByteReader reader(block.bytes, "a slice");
+// The columns of a block that describe its rows' bytes.
+struct RowEncodings {
+  std::vector<float> scales;
+  std::vector<std::uint32_t> checksums;
+};
+
+// Writes the other columns of a block to `reservoir` from `first_row` on.
+RowEncodings read_columns(std::string_view bytes, std::size_t row_count, std::size_t first_row, Reservoir& reservoir) {
+  ByteReader reader(bytes, "a slice");
   const auto read_array = [&](auto values) {
     reader.read_values(values);
     reader.read_bytes(align_slice_size(values.size_bytes()) - values.size_bytes());
   };
-  for_each_column(
-      [&](auto column) { read_array(std::span(reservoir.*column).subspan(first_row, block.entry.row_count)); });
-  return reader.read_vector<float>(block.entry.row_count);
+  for_each_column([&](auto column) { read_array(std::span(reservoir.*column).subspan(first_row, row_count)); });
+  RowEncodings encodings{std::vector<float>(row_count), std::vector<std::uint32_t>(row_count)};
+  read_array(std::span(encodings.scales));
+  read_array(std::span(encodings.checksums));
+  return encodings;
 }
 
-bool is_block_valid(const EncodedSlice::Block& block, std::size_t anchor_count) {
-  if (compute_checksum(block.bytes) != block.entry.checksum) return false;
+bool is_block_valid(const EncodedSlice::Block& block, MatrixView anchors) {
+  const SliceBlockEntry& entry = block.entry;
+  const std::size_t rows_offset = SliceBlockLayout(entry, anchors.dimension).rows;
+  if (compute_checksum(block.bytes.substr(0, rows_offset)) != entry.column_checksum ||
+      compute_checksum(block.bytes.substr(rows_offset)) != entry.row_checksum)
+    return false;
   Reservoir columns;
-  for_each_column([&](auto column) { (columns.*column).resize(block.entry.row_count); });
-  return std::ranges::count(read_columns(block, 0, columns), kFloat32Scale) == block.entry.float32_row_count &&
-         std::ranges::max(columns.anchor_labels) < anchor_count;
+  for_each_column([&](auto column) { (columns.*column).resize(entry.row_count); });
+  const RowEncodings encodings = read_columns(block.bytes, entry.row_count, 0, columns);
+  return std::ranges::count(encodings.scales, kFloat32Scale) == entry.float32_row_count &&
+         std::ranges::max(columns.anchor_labels) < anchors.row_count;
 }
 
 }  // namespace
@@ -96,8 +125,7 @@ std::optional<EncodedSlice> open_slice(std::string_view key, MatrixView anchors,
     return std::nullopt;
   const std::size_t entries_offset =
       footer_offset - footer.totals_size_bytes - footer.block_count * sizeof(SliceBlockEntry);
-  const std::string_view trailer =
-      bytes.substr(entries_offset, bytes.size() - sizeof(footer.checksum) - entries_offset);
+  const std::string trailer(bytes.substr(entries_offset, bytes.size() - sizeof(footer.checksum) - entries_offset));
   if (compute_checksum(trailer, compute_checksum(key)) != footer.checksum) return std::nullopt;
 
   EncodedSlice slice{.owner = std::move(owner), .checksum = footer.checksum};
@@ -114,15 +142,16 @@ std::optional<EncodedSlice> open_slice(std::string_view key, MatrixView anchors,
   slice.totals = reader.read_bytes(footer.totals_size_bytes);
   std::atomic<bool> is_valid = offset == entries_offset;
   run_parallel(slice.blocks.size(), [&](std::size_t block) {
-    if (!is_block_valid(slice.blocks[block], anchors.row_count)) is_valid = false;
+    if (!is_block_valid(slice.blocks[block], anchors)) is_valid = false;
   });
   if (!is_valid) return std::nullopt;
   return slice;
 }
 
-Reservoir open_reservoir(std::span<const EncodedSlice> slices, MatrixView anchors) {
+Reservoir open_reservoir(std::span<const EncodedSlice> slices, MatrixView anchors,
+                         std::function<void()> report_damage) {
   Reservoir reservoir{.slice_offsets = {0}};
-  const auto decoder = std::make_shared<SliceRowDecoder>(anchors);
+  const auto decoder = std::make_shared<SliceRowDecoder>(anchors, std::move(report_damage));
   std::vector<EncodedSlice::Block> blocks;
   for (const EncodedSlice& slice : slices) {
     for (const EncodedSlice::Block& block : slice.blocks)
@@ -138,9 +167,13 @@ Reservoir open_reservoir(std::span<const EncodedSlice> slices, MatrixView anchor
   constexpr std::size_t kTaskBlockCount = 64;
   run_parallel_blocks(blocks.size(), kTaskBlockCount, [&](std::size_t begin, std::size_t end) {
     for (const EncodedSlice::Block& block : std::span(blocks).subspan(begin, end - begin)) {
-      const char* bytes = block.bytes.data() + SliceBlockLayout(block.entry, anchors.dimension).rows;
-      for (std::size_t row = block.first_row; const float scale : read_columns(block, block.first_row, reservoir)) {
-        decoder->rows[row] = {bytes, scale, reservoir.anchor_labels[row]};
+      const std::string columns(block.bytes.substr(0, SliceBlockLayout(block.entry, anchors.dimension).rows));
+      decoder->check_checksum(compute_checksum(columns), block.entry.column_checksum);
+      const RowEncodings encodings = read_columns(columns, block.entry.row_count, block.first_row, reservoir);
+      const char* bytes = block.bytes.data() + columns.size();
+      for (std::size_t row = block.first_row;
+           const auto [scale, checksum] : std::views::zip(encodings.scales, encodings.checksums)) {
+        decoder->rows[row] = {bytes, scale, reservoir.anchor_labels[row], checksum};
         bytes += decoder->get_row_size(scale);
         ++row;
       }

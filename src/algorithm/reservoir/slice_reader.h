@@ -2,9 +2,11 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <span>
+#include <string>
 #include <string_view>
 #include <vector>
 
@@ -13,7 +15,7 @@
 
 namespace coreset {
 
-// A verified view of what a SliceWriter wrote.
+// A view of what a SliceWriter wrote. The blocks' bytes were intact when it was opened, but may change at any time.
 struct EncodedSlice {
   struct Block {
     SliceBlockEntry entry;
@@ -23,7 +25,7 @@ struct EncodedSlice {
 
   std::shared_ptr<const void> owner;  // Keeps the bytes valid.
   std::vector<Block> blocks;
-  std::string_view totals;
+  std::string totals;
   std::size_t row_count = 0;
   std::uint64_t checksum = 0;  // Of the key and all bytes.
 };
@@ -35,6 +37,10 @@ struct EncodedSlice {
 
 // Returns the rows of `slices` in their order. Copies the columns but not the rows, and shares the slices' owners.
 // `anchors` equals that of open_slice(), and outlives the result's points. Parallel.
-[[nodiscard]] Reservoir open_reservoir(std::span<const EncodedSlice> slices, MatrixView anchors);
+//
+// Every read copies the bytes and verifies the copy. If they have changed, this function or the later read of a row
+// calls `report_damage`, on any thread, and throws kDataLoss.
+[[nodiscard]] Reservoir open_reservoir(
+    std::span<const EncodedSlice> slices, MatrixView anchors, std::function<void()> report_damage = [] {});
 
 }  // namespace coreset

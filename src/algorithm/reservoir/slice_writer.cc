@@ -37,6 +37,7 @@ SliceBlockEntry encode_block(const Reservoir& source, std::span<const std::uint3
   bytes.reserve(layout.end);
   bytes.assign(layout.rows, 0);
   std::vector<float> scales(indexes.size());
+  std::vector<std::uint32_t> row_checksums(indexes.size());
   std::vector<std::int8_t> codes(anchors.dimension);
   std::vector<float> decoded(anchors.dimension);
   Matrix buffer = source.points.make_buffer();
@@ -46,6 +47,7 @@ SliceBlockEntry encode_block(const Reservoir& source, std::span<const std::uint3
     const std::span<const float> anchor = anchors.get_row(block.anchor_labels[row]);
     scales[row] = encode_residual(values, anchor, codes.data());
     decode_residual(codes.data(), scales[row], anchor.data(), decoded);
+    const std::size_t row_offset = bytes.size();
     if (const float error = compute_squared_distance(values, decoded); error < block.noise_costs[row]) {
       block.noise_costs[row] += error;
       values = decoded;
@@ -55,14 +57,17 @@ SliceBlockEntry encode_block(const Reservoir& source, std::span<const std::uint3
       ++entry.float32_row_count;
       bytes.append(view_bytes(values));
     }
+    row_checksums[row] = compute_row_checksum(std::string_view(bytes).substr(row_offset));
     block.anchor_costs[row] = std::max(0.0F, compute_squared_distance(values, anchor) - block.noise_costs[row]);
   }
   std::string columns;
   for_each_column([&](auto column) { append_array(columns, view_bytes(block.*column)); });
   append_array(columns, view_bytes(scales));
+  append_array(columns, view_bytes(row_checksums));
   bytes.replace(0, columns.size(), columns);
   bytes.resize(align_slice_size(bytes.size()));
-  entry.checksum = compute_checksum(bytes);
+  entry.column_checksum = compute_checksum(columns);
+  entry.row_checksum = compute_checksum(std::string_view(bytes).substr(layout.rows));
   return entry;
 }
 

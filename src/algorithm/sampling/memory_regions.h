@@ -38,6 +38,7 @@ class MemorySliceCache final : public SliceCache {
   }
 
   void check_space(std::uint64_t size_bytes) override { checked_sizes.push_back(size_bytes); }
+  void report_damage() override {}
 
   std::vector<std::uint64_t> checked_sizes;
   std::vector<std::shared_ptr<Buffer<char>>> temporary_files;

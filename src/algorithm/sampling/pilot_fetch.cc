@@ -52,10 +52,14 @@ void PilotFetch::add_row(std::size_t slice, std::size_t row, RowFetch& fetch) co
 
 void PilotFetch::store_records(const BatchedRowFetch::Block& block, const RowFetch& fetch, std::size_t first_row) {
   if (block.begin == 0) record_file_ = cache_.create_temporary_file();
-  record_file_->append_bytes(fetch.get_records(first_row, first_row + block.end - block.begin));
+  RowRecords& records = slices_[block.list].rows.records;
+  const std::size_t end_row = first_row + block.end - block.begin;
+  records.checksums.resize(block.begin);
+  for (std::size_t row = first_row; row < end_row; ++row)
+    records.checksums.push_back(compute_row_checksum(fetch.get_records(row, row + 1)));
+  record_file_->append_bytes(fetch.get_records(first_row, end_row));
   if (!block.is_last) return;
   SliceCache::Contents contents = std::exchange(record_file_, nullptr)->commit_file();
-  RowRecords& records = slices_[block.list].rows.records;
   records.rows.assign_range(slice_rows_[block.list] | std::views::transform(&PilotRow::row));
   records.bytes = contents.bytes;
   records.owner = std::move(contents.owner);
@@ -85,7 +89,7 @@ const Pilot* PilotFetch::fetch_pilot(SiteChannel& sites) {
   SliceCache::Contents contents = row_file_->commit_file();
   const std::optional<EncodedSlice> rows = open_slice("", reference_points_, contents.bytes, std::move(contents.owner));
   if (!rows) throw Error(ErrorCode::kUnavailable, "cannot read back the pilot, which the relay has just stored");
-  pilot_.points = open_reservoir(std::array{*rows}, reference_points_).points;
+  pilot_.points = open_reservoir(std::array{*rows}, reference_points_, [this] { cache_.report_damage(); }).points;
   return &pilot_;
 }
 

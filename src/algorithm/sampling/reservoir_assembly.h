@@ -22,14 +22,21 @@ struct SiteHeaders {
 
 // The bytes that sites have already sent for some rows. See RowFetch::keep_records.
 struct RowRecords {
-  // Returns null if `row` has none.
-  [[nodiscard]] const char* find_record(std::size_t row) const {
+  struct Record {
+    const char* bytes = nullptr;  // In a file, so damage may change them at any time.
+    std::uint32_t checksum = 0;
+  };
+
+  // The bytes are null if `row` has none.
+  [[nodiscard]] Record find_record(std::size_t row) const {
     const auto position = std::ranges::lower_bound(rows, row);
-    if (position == rows.end() || *position != row) return nullptr;
-    return &bytes[bytes.size() / rows.size() * (position - rows.begin())];
+    if (position == rows.end() || *position != row) return {};
+    const std::size_t index = position - rows.begin();
+    return {&bytes[bytes.size() / rows.size() * index], checksums[index]};
   }
 
   std::vector<std::uint32_t> rows;  // Ascending.
+  std::vector<std::uint32_t> checksums;
   std::string_view bytes;
   std::shared_ptr<const void> owner;
 };

@@ -148,7 +148,8 @@ proto::ReservoirSummary ReservoirCollector::open_sample() {
     encoded.push_back(std::move(slice.encoded.value()));
   }
   slices_.clear();
-  Reservoir& reservoir = sample_.reservoir = open_reservoir(encoded, sample_.anchors);
+  Reservoir& reservoir = sample_.reservoir =
+      open_reservoir(encoded, sample_.anchors, [this] { cache_.report_damage(); });
   run_parallel(encoded.size(), [&](std::size_t slice) {
     for (std::size_t row = reservoir.slice_offsets[slice]; row < reservoir.slice_offsets[slice + 1]; ++row)
       reservoir.origins[row] = sample_.directory.locate_row(slice, reservoir.origins[row]);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "algorithm/reservoir/slice_format.h"
 #include "base/bytes.h"
 #include "base/parallel.h"
 #include "base/prefetch.h"
@@ -39,10 +40,17 @@ std::string RowFetch::fetch_page(SiteChannel& sites, std::size_t site, std::span
                                  bool is_exact) {
   const std::size_t row_size_bytes = get_sent_row_size(plan_, is_exact);
   const bool has_records = is_exact == plan_.is_exact;
-  const auto find_record = [&](std::uint32_t row) { return has_records ? rows_[row].record : nullptr; };
+  std::string bytes(rows.size() * row_size_bytes, 0);
+  std::vector<char*> missing_records;
   std::vector<std::uint32_t> sample_indexes;
-  for (const std::uint32_t row : rows) {
-    if (find_record(row) == nullptr) sample_indexes.push_back(origins_[row].sample_index);
+  for (const auto [index, row] : std::views::enumerate(rows)) {
+    char* output = &bytes[index * row_size_bytes];
+    if (const RowRecords::Record& record = rows_[row].record; has_records && record.bytes != nullptr) {
+      std::copy_n(record.bytes, row_size_bytes, output);
+      if (compute_row_checksum({output, row_size_bytes}) == record.checksum) continue;
+    }
+    missing_records.push_back(output);
+    sample_indexes.push_back(origins_[row].sample_index);
   }
   proto::SamplingRequest request;
   *(is_exact ? request.mutable_exact_rows() : request.mutable_coded_rows()) =
@@ -52,15 +60,11 @@ std::string RowFetch::fetch_page(SiteChannel& sites, std::size_t site, std::span
   check_argument(reply.size() == size_bytes,
                  "cannot use the sampled rows of site_index={}: size_bytes={}, expected {} (row_count={})", site,
                  reply.size(), size_bytes, sample_indexes.size());
-  std::string bytes;
-  bytes.reserve(rows.size() * row_size_bytes);
-  for (const char* received = reply.data(); const std::uint32_t row : rows) {
-    const char* record = find_record(row);
-    if (record == nullptr) record = std::exchange(received, received + row_size_bytes);
-    bytes.append(record, row_size_bytes);
-    if (has_records && !kept_records_.empty())
-      std::copy_n(record, row_size_bytes, &kept_records_[row * row_size_bytes]);
-  }
+  for (const auto [index, output] : std::views::enumerate(missing_records))
+    std::copy_n(&reply[index * row_size_bytes], row_size_bytes, output);
+  if (!has_records || kept_records_.empty()) return bytes;
+  for (const auto [index, row] : std::views::enumerate(rows))
+    std::copy_n(&bytes[index * row_size_bytes], row_size_bytes, &kept_records_[row * row_size_bytes]);
   return bytes;
 }
 

@@ -67,7 +67,7 @@ class RowFetch {
     std::uint32_t cell;
     std::uint32_t modulo_key;
     Encoding encoding;
-    const char* record;
+    RowRecords::Record record;
   };
 
   [[nodiscard]] std::string fetch_page(SiteChannel& sites, std::size_t site, std::span<const std::uint32_t> rows,

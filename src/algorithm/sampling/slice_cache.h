@@ -11,7 +11,7 @@ namespace coreset {
 class SliceCache {
  public:
   struct Contents {
-    std::string_view bytes;  // Empty if the slice is missing.
+    std::string_view bytes;  // Empty if the slice is missing. Damage may change them at any time.
     std::shared_ptr<const void> owner;
   };
 
@@ -34,6 +34,8 @@ class SliceCache {
   [[nodiscard]] virtual std::unique_ptr<Writer> create_temporary_file() = 0;
   // Throws kResourceExhausted if new files of `size_bytes` would not fit.
   virtual void check_space(std::uint64_t size_bytes) = 0;
+  // Contents that the job was using have changed, so it must open or fetch them again. Thread-safe.
+  virtual void report_damage() = 0;
 };
 
 }  // namespace coreset

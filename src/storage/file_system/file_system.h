@@ -43,7 +43,8 @@ class File {
   // Fills each range's output, with the disk reads issued concurrently and no readahead. Ranges in ascending order that
   // are close together share one read. Throws kDataLoss if the file ends first.
   virtual void read_ranges(std::span<const FileRange> ranges) = 0;
-  // Returns the whole contents, which must not be written to. They outlive the file's name and this object.
+  // Returns the whole contents, which must not be written to. They outlive the file's name and this object. Damage
+  // to the file may change them at any time, but reading them never fails.
   [[nodiscard]] virtual std::unique_ptr<MappedRegion> map_contents() = 0;
   virtual void write_at(std::uint64_t offset, std::string_view bytes) = 0;
   // Starts to write the contents to the disk, so that the syncs of several files share their waits.

@@ -1,6 +1,5 @@
 #include <fcntl.h>
 #include <sys/file.h>
-#include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
 #include <sys/uio.h>
@@ -16,6 +15,7 @@
 #include "base/buffer.h"
 #include "base/error.h"
 #include "base/file_descriptor.h"
+#include "storage/file_system/file_mapping.h"
 #include "storage/file_system/file_system.h"
 
 namespace coreset {
@@ -40,26 +40,6 @@ std::span<const FileRange> find_combined_ranges(std::span<const FileRange> range
   }
   return ranges.first(count);
 }
-
-class FileMapping final : public MappedRegion {
- public:
-  FileMapping(const FileDescriptor& file, std::size_t size_bytes, int protection, const Path& path) {
-    if (size_bytes == 0) return;
-    void* address = mmap(nullptr, size_bytes, protection, MAP_SHARED, file.get(), 0);
-    if (address == MAP_FAILED) check_error_number(errno, "map", path);
-    bytes_ = {static_cast<char*>(address), size_bytes};
-  }
-  FileMapping(const FileMapping&) = delete;
-  FileMapping& operator=(const FileMapping&) = delete;
-  ~FileMapping() override {
-    if (!bytes_.empty()) munmap(bytes_.data(), bytes_.size());
-  }
-
-  [[nodiscard]] std::span<char> get_bytes() const override { return bytes_; }
-
- private:
-  std::span<char> bytes_;
-};
 
 // Closing the descriptor also releases its flock.
 class SystemFile final : public File, public FileLock {
@@ -98,7 +78,7 @@ class SystemFile final : public File, public FileLock {
   }
 
   std::unique_ptr<MappedRegion> map_contents() override {
-    return std::make_unique<FileMapping>(descriptor_, get_status().size_bytes, PROT_READ, path_);
+    return map_read_only(descriptor_, get_status().size_bytes, path_);
   }
 
   void write_at(std::uint64_t offset, std::string_view bytes) override {
@@ -220,7 +200,7 @@ class SystemFileSystem final : public FileSystem {
     remove_file(name);
     check_error_number(posix_fallocate(file.get(), 0, static_cast<off_t>(size_bytes)),
                        fmt::format("reserve size_bytes={} of scratch space in", size_bytes), directory);
-    return std::make_unique<FileMapping>(file, size_bytes, PROT_READ | PROT_WRITE, name);
+    return map_writable(file, size_bytes, name);
   }
 
  private:

@@ -82,6 +82,16 @@ TEST_F(SystemFileSystemTest, LargeScratchIsWritableAndHasNoName) {
   EXPECT_THAT(file_system_.list_directory(directory_), testing::IsEmpty());
 }
 
+TEST_F(SystemFileSystemTest, MappingOfATruncatedFileReadsAsZeros) {
+  const std::unique_ptr<File> file = file_system_.create_file(directory_ / "mapped");
+  file->write_at(0, std::string(20000, 'a'));
+  const std::unique_ptr<MappedRegion> region = file->map_contents();
+
+  std::filesystem::resize_file(directory_ / "mapped", 0);
+
+  EXPECT_EQ(std::ranges::count(region->get_bytes(), 0), 20000);
+}
+
 TEST_F(SystemFileSystemTest, RegisteredFileTruncatedDuringAJobIsAnError) {
   const Matrix rows = make_rows(5000, 1);
   const std::filesystem::path path = directory_ / "rows.npy";

@@ -1,4 +1,5 @@
 #include <array>
+#include <atomic>
 #include <cstring>
 
 #include "algorithm/reservoir/slice_labels.h"
@@ -39,9 +40,10 @@ void repair_checksums(const Message& message, std::string& bytes) {
   for (std::size_t index = 0, offset = 0; index < blocks.size(); ++index) {
     char* entry_bytes = &bytes[entries_offset + index * sizeof(SliceBlockEntry)];
     auto entry = ByteReader({entry_bytes, sizeof(SliceBlockEntry)}, "an entry").read_value<SliceBlockEntry>();
-    const std::string_view block =
-        std::string_view(bytes).substr(offset, SliceBlockLayout(entry, message.anchors.get_dimension()).end);
-    entry.checksum = compute_checksum(block);
+    const SliceBlockLayout layout(entry, message.anchors.get_dimension());
+    const std::string_view block = std::string_view(bytes).substr(offset, layout.end);
+    entry.column_checksum = compute_checksum(block.substr(0, layout.rows));
+    entry.row_checksum = compute_checksum(block.substr(std::min(layout.rows, block.size())));
     std::memcpy(entry_bytes, &entry, sizeof(entry));
     offset += block.size();
   }
@@ -63,8 +65,13 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   check_invariant(open_slice(kKey, message.anchors, bytes, nullptr).has_value() == (bytes == message.slice));
   repair_checksums(message, bytes);
   if (const std::optional<EncodedSlice> slice = open_slice(kKey, message.anchors, bytes, nullptr)) {
-    const Reservoir reservoir = open_reservoir({&*slice, 1}, message.anchors);
-    check_invariant(read_all_rows(reservoir.points).get_row_count() == slice->row_count);
+    std::atomic<bool> is_damaged = false;
+    const Reservoir reservoir = open_reservoir({&*slice, 1}, message.anchors, [&] { is_damaged = true; });
+    try {
+      check_invariant(read_all_rows(reservoir.points).get_row_count() == slice->row_count);
+    } catch (const Error&) {
+      check_invariant(is_damaged);
+    }
   }
   return 0;
 }
