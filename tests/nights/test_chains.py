@@ -4,7 +4,7 @@ import pytest
 
 from harness.chains import list_violations, make_chain, run_chain
 
-# A night replaces a twelfth of the rows, which is little enough for an inherited plan and a challenger.
+# A night replaces a twelfth of the rows, which is little enough for an inherited plan.
 WINDOW_DAY_COUNT = 12
 CHAIN_NAMES = (
     *("stationary", "revisions", "standardized", "cosine", "image_patches", "transient_outliers", "sales_peak"),
@@ -22,14 +22,11 @@ def test_floor_holds_on_every_night(tmp_path, name):
     assert list_violations(chain, nights) == []
 
 
-def test_large_job_solves_from_scratch_only_once_weak_topics_arise(tmp_path):
-    """The chains above are small enough to solve from scratch on every night."""
+def test_large_job_finds_weak_topics_as_they_arise(tmp_path):
     sizes = {"window_day_count": WINDOW_DAY_COUNT, "day_row_count": 45_000}
     chain = make_chain("weak_topics_slow", k=256, dimension=64, night_count=8, cold_job_interval=4, **sizes)
 
     nights = list(run_chain(chain, tmp_path, threads=2))
 
     assert list_violations(chain, nights) == []
-    is_cold_solved = [night.report["solver"]["is_cold_solved"] for night in nights[1:]]
-    assert not any(is_cold_solved[:2])
-    assert is_cold_solved[-1]
+    assert all(night.report["solver"]["is_cold_solved"] for night in nights)

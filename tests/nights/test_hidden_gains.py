@@ -1,4 +1,4 @@
-"""Chains of warm jobs on rows whose better centers change neither the cost profile nor the total cost."""
+"""Chains of warm jobs on rows whose better centers are out of reach of local moves."""
 
 import numpy as np
 import pytest
@@ -26,9 +26,9 @@ def ingest_days(cluster, directory, days):
         coreset.ingest_rows(directory / f"input-{site_index}", site=site, config_path=cluster.config_path)
 
 
-def run_night(cluster, night, previous=None):
+def run_night(cluster, k, night, previous=None):
     job_id = cluster.client.submit_job(
-        K,
+        k,
         first_partition=str(night),
         last_partition=str(night + WINDOW_DAY_COUNT - 1),
         warm_start_job_id=previous and previous.report["job_id"],
@@ -37,14 +37,14 @@ def run_night(cluster, night, previous=None):
     return cluster.client.fetch_output(job_id)
 
 
-def compute_cost_ratios(cluster, days, checked_nights):
+def compute_cost_ratios(cluster, days, checked_nights, k=K):
     """Returns, by night, the warm job's cost over a cold job's."""
     ratios, output = {}, None
     for night in range(max(checked_nights) + 1):
-        output = run_night(cluster, night, output)
+        output = run_night(cluster, k, night, output)
         if night in checked_nights:
             rows = np.concatenate(days[night : night + WINDOW_DAY_COUNT])
-            ratio = compute_cost(rows, output.centers) / compute_cost(rows, run_night(cluster, night).centers)
+            ratio = compute_cost(rows, output.centers) / compute_cost(rows, run_night(cluster, k, night).centers)
             ratios[night] = (round(ratio, 4), output.report["solver"]["is_cold_solved"])
     return ratios
 
@@ -81,3 +81,18 @@ def test_stationary_rows_with_daily_outliers_get_the_centers_of_a_cold_job(clust
     ratios = compute_cost_ratios(cluster, days, (4, 6, 8))
 
     assert max(ratio for ratio, _ in ratios.values()) <= MAX_COST_RATIO, f"(ratio, is_cold_solved) by night: {ratios}"
+
+
+def test_stationary_rows_with_repetitions_get_the_centers_of_a_cold_job_at_large_k(cluster, tmp_path):
+    """Each day, 100 new rows occur 100 times each, so the centers that served older ones become useless."""
+    random = np.random.default_rng(0)
+    days = []
+    for _ in range(WINDOW_DAY_COUNT + 7):
+        rows = random.normal(size=(40_000, 16))
+        rows[:10_000] = np.repeat(rows[:100], 100, axis=0)
+        days.append(random.permutation(rows).astype(np.float32))
+    ingest_days(cluster, tmp_path, days)
+
+    ratios = compute_cost_ratios(cluster, days, (7,), k=512)
+
+    assert ratios[7][0] <= MAX_COST_RATIO, f"(ratio, is_cold_solved) by night: {ratios}"

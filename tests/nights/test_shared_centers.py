@@ -1,4 +1,4 @@
-"""A large cold job leaves the relays its centers, and no result depends on whether they still have them."""
+"""A cold job leaves the relays its centers, and no result depends on whether they still have them."""
 
 import numpy as np
 from fleet import Fleet
@@ -15,7 +15,7 @@ def count_downstream_bytes(report, *steps):
     )
 
 
-def test_second_night_sends_no_centers_unless_the_relays_have_restarted(tmp_path):
+def test_second_night_sends_no_initial_centers_unless_the_relays_have_restarted(tmp_path):
     random = np.random.default_rng(0)
     means = random.normal(size=(K, DIMENSION)).astype(np.float32)
     with Fleet(tmp_path) as fleet:
@@ -33,8 +33,8 @@ def test_second_night_sends_no_centers_unless_the_relays_have_restarted(tmp_path
         restarted = fleet.run_job(K, **options)
 
     assert second["plan"]["is_inherited"]
-    assert not second["solver"]["is_cold_solved"]
-    # All centers take about 5 bits a value.
-    assert count_downstream_bytes(second, "sample", "coreset", "refine") < K * DIMENSION * 5 / 8
-    assert count_downstream_bytes(restarted, "sample", "coreset", "refine") > K * DIMENSION * 5 / 8
+    assert second["solver"]["is_warm_start_kept"]
+    # Both jobs send their solution from scratch. All centers take about 5 bits a value.
+    steps = ("sample", "coreset", "refine")
+    assert count_downstream_bytes(restarted, *steps) - count_downstream_bytes(second, *steps) > K * DIMENSION * 5 / 8
     assert restarted["digest"] == second["digest"]

@@ -14,8 +14,8 @@ double estimate_coded_row_bytes(const JobPlan& plan, double explained_share) {
 }
 
 std::uint64_t estimate_result_bytes(const JobPlan& plan, double part_bytes, std::size_t header_count) {
-  // The centers, the baseline, the calibration's centers, moments and offsets, and the checkpoints.
-  constexpr std::size_t kCenterValueBytes = 32;
+  // The centers, the calibration's centers, moments and offsets, and the checkpoints.
+  constexpr std::size_t kCenterValueBytes = 28;
   return static_cast<std::uint64_t>(part_bytes) + (kCenterValueBytes + header_count) * plan.k * plan.dimension;
 }
 

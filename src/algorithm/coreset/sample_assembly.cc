@@ -81,9 +81,8 @@ std::vector<double> RegionWeights::rescale_weights(const RowAttributes& attribut
   return weights;
 }
 
-bool is_part_sampled(const PartRange& part_range, double age, const SampleRange& range) {
-  return (range.end_age >= 1 || age < range.end_age) &&
-         (part_range.is_priority || part_range.overlaps({false, range.first_fraction, range.end_fraction}));
+bool is_part_sampled(const PartRange& part_range, const SampleRange& range) {
+  return part_range.is_priority || part_range.overlaps({false, range.first_fraction, range.end_fraction});
 }
 
 CompactPart::CompactPart(const std::shared_ptr<const PartCodec>& codec, const PartRows& part,

@@ -33,8 +33,8 @@ class RegionWeights {
   std::vector<double> stratum_factors_;
 };
 
-// Whether a sample of `range` has rows of the part with `part_range` and `age`.
-bool is_part_sampled(const PartRange& part_range, double age, const SampleRange& range);
+// Whether a sample of `range` has rows of the part with `part_range`.
+bool is_part_sampled(const PartRange& part_range, const SampleRange& range);
 
 // A part's rows as samples hold them. Every container has one entry per row.
 struct CompactPart {

@@ -2,7 +2,6 @@
 
 #include <gmock/gmock.h>
 
-#include "algorithm/coreset/part_labels.h"
 #include "algorithm/coreset/part_searches.h"
 
 namespace coreset {
@@ -38,14 +37,14 @@ class SampleAssemblyTest : public testing::Test {
   }
 
   CoresetSample read_rows(bool is_priority, SampleRange range) {
-    return assemble_sample(std::array{sample_part(is_priority, range)}, 1, range.end_age >= 1);
+    return assemble_sample(std::array{sample_part(is_priority, range)}, 1, /*should_match_anchors=*/true);
   }
 
   std::shared_ptr<const PartCodec> codec = std::make_shared<PartCodec>(make_header());
   RegionWeights weights{make_anchor_weights(), 2, {1, 3}};
 };
 
-TEST_F(SampleAssemblyTest, SampleOfAllSlicesHasEachAnchorsWeightAndEachRowsRole) {
+TEST_F(SampleAssemblyTest, SampleHasEachAnchorsWeightAndEachRowsRole) {
   const CoresetSample sample = read_rows(false, {.end_fraction = 0.5});
 
   const Matrix points = sample.rows.points.get_view().gather_rows(std::array{0, 1, 2, 3});
@@ -55,55 +54,18 @@ TEST_F(SampleAssemblyTest, SampleOfAllSlicesHasEachAnchorsWeightAndEachRowsRole)
               ElementsAre(RowRole::kValidation, RowRole::kTraining, RowRole::kCertain, RowRole::kCertain));
 }
 
-TEST_F(SampleAssemblyTest, SampleOfNewSlicesKeepsItsOwnWeights) {
-  EXPECT_THAT(read_rows(false, {.end_fraction = 0.5, .end_age = 0.25}).rows.weights, ElementsAre(4, 4, 4));
-  EXPECT_TRUE(is_part_sampled({.is_priority = true}, 0.2, {.end_age = 0.25}));
-  EXPECT_FALSE(is_part_sampled({.is_priority = true}, 0.25, {.end_age = 0.25}));
+TEST_F(SampleAssemblyTest, SampleThatMatchesNoAnchorsKeepsItsOwnWeights) {
+  const std::array parts{sample_part(false, {.end_fraction = 0.5})};
+
+  EXPECT_THAT(assemble_sample(parts, 1, /*should_match_anchors=*/false).rows.weights, ElementsAre(4, 4, 4));
 }
 
 TEST_F(SampleAssemblyTest, PriorityRowsAreCertainAndHaveTheFactorsOfTheirStrata) {
-  const CoresetSample sample = read_rows(true, {.end_fraction = 0.5, .end_age = 0.25});
+  const CoresetSample sample =
+      assemble_sample(std::array{sample_part(true, {.end_fraction = 0.5})}, 1, /*should_match_anchors=*/false);
 
   EXPECT_THAT(sample.rows.weights, ElementsAre(3, 3, 1, 27));
   EXPECT_THAT(sample.roles, testing::Each(RowRole::kCertain));
-}
-
-TEST_F(SampleAssemblyTest, CachedLabelsEqualASearchOfTheSampleForEachCenterSet) {
-  const std::array parts{sample_part(false, {.first_fraction = 0.5}), sample_part(false, {.end_fraction = 0.5})};
-  const CoresetSample sample = assemble_sample(parts, 1, /*should_match_anchors=*/true);
-  PartLabels labels;
-
-  for (const std::array<float, 3>& values : {std::array<float, 3>{1, 4, 90}, std::array<float, 3>{80, 3, 0}}) {
-    const MatrixView centers{values.data(), values.size(), 1};
-    labels.add_parts(std::array{parts[1].part}, centers);
-    const Assignment assignment = labels.label_sample(parts, sample.rows.points, centers);
-
-    const Assignment expected = find_nearest_centers(sample.rows.points, centers);
-    EXPECT_EQ(assignment.labels, expected.labels);
-    EXPECT_EQ(assignment.costs, expected.costs);
-  }
-}
-
-TEST_F(SampleAssemblyTest, RestoredLabelsReplaceTheSearchOnlyForTheirCentersAndIfTheyAreValid) {
-  const std::array parts{sample_part(false, {})};
-  const CompactRows rows = assemble_sample(parts, 1, /*should_match_anchors=*/false).rows.points;
-  const auto label_rows = [&](const proto::StoredLabels& stored, std::array<float, 2> centers) {
-    PartLabels labels;
-    labels.restore_labels(stored);
-    const Assignment assignment = labels.label_sample(parts, rows, {centers.data(), centers.size(), 1});
-    return std::pair(assignment, labels.encode_labels());
-  };
-  auto [searched, stored] = label_rows({}, {1, 4});
-  ASSERT_THAT(stored.parts(0).labels(), ElementsAre(0, 0, 1, 1));
-  EXPECT_EQ(label_rows(stored, {1, 4}).first.costs, searched.costs);
-
-  stored.mutable_parts(0)->set_labels(0, 1);
-  EXPECT_THAT(label_rows(stored, {1, 4}).first.labels, ElementsAre(1, 0, 1, 1));
-  EXPECT_THAT(label_rows(stored, {1, 9}).first.labels, ElementsAre(0, 0, 0, 0));
-  stored.mutable_parts(0)->set_labels(0, 2);
-  EXPECT_EQ(label_rows(stored, {1, 4}).first.labels, searched.labels);
-  stored.mutable_parts(0)->clear_labels();
-  EXPECT_EQ(label_rows(stored, {1, 4}).first.labels, searched.labels);
 }
 
 TEST_F(SampleAssemblyTest, SearchesInAdvanceGiveEachRowOfTheSampleItsOwnResult) {

@@ -7,12 +7,11 @@
 #include <vector>
 
 #include "algorithm/refinement/center_refinement.h"
-#include "algorithm/solver/challenger.h"
+#include "algorithm/solver/refined_centers.h"
 #include "proto/job.pb.h"
 
 // No local move tells the best centers from a plateau or a fixed point of Lloyd's iteration that costs several percent
-// more. So where the rows may have changed, a warm job also solves and refines from scratch, and compares the two
-// costs.
+// more. So a warm job whose rows have changed also solves and refines from scratch, and compares the two costs.
 namespace coreset {
 
 struct RefineOutcome {
@@ -21,8 +20,6 @@ struct RefineOutcome {
   // The clusters of a warm solution's first round, if later rounds changed little. Their partition is known before any
   // round trip, so the coreset can be calibrated to them meanwhile.
   std::optional<RefinedCenters> first_round;
-  // Set if the job has solved from scratch, and a later one can challenge its centers.
-  std::optional<proto::ChallengerBaseline> baseline;
 };
 
 // The work of choose_centers() that needs a job's relays, checkpoints or tasks.
@@ -31,17 +28,15 @@ struct ChoiceSteps {
   std::function<std::vector<proto::RegionMoments>(const CenterRefinement& refinement, std::uint32_t round)> run_round;
   // Returns the encoded result of solve_coreset().
   std::function<proto::CenterSolution()> solve_cold;
-  PairRunner run_both;
-  // Receives the refined warm solution, which usually wins, while the challenger is still running.
+  // Calls task(0) and task(1), which may overlap, and may wait for rows.
+  std::function<void(const std::function<void(std::size_t)>& task)> run_both;
+  // Receives the refined warm solution, which usually wins, while solve_cold() is still running.
   std::function<void(const RefinedCenters&)> propose_clusters = [](const RefinedCenters&) {};
-  // Up to this estimate_search_work(), solve_cold() takes about as long as a reliable challenger, and always runs.
-  std::size_t max_unconditional_work = 20'000'000;
 };
 
 // Refines `solution`, which is the encoded result of start_warm() for `initial` or else a cold one, and returns the
 // job's centers. A warm solution wins unless a cold one gains enough to give up the stable labels.
-RefineOutcome choose_centers(CoresetSampler& sampler, const proto::CenterSolution& solution,
-                             const InitialCenters& initial, const SolverOptions& solver_options,
+RefineOutcome choose_centers(const proto::CenterSolution& solution, const InitialCenters& initial,
                              const RefinementOptions& options, const ChoiceSteps& steps);
 
 }  // namespace coreset

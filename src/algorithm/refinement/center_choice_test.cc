@@ -3,11 +3,8 @@
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
-#include "algorithm/clusters/center_arithmetic.h"
 #include "algorithm/refinement/refinement_messages.h"
 #include "algorithm/refinement/test_job.h"
-#include "algorithm/solver/challenger.h"
-#include "algorithm/solver/cost_profile.h"
 #include "algorithm/solver/test_population.h"
 
 namespace coreset {
@@ -65,8 +62,8 @@ TEST_P(NewTopicsTest, WarmJobMatchesAColdJobOnEachNightOfAGradualChange) {
 
 INSTANTIATE_TEST_SUITE_P(OldTopicShares, NewTopicsTest, testing::Values(0, 0.02));
 
-// A chain of jobs that inherit their plan, on a window of 16 days.
-class ChallengerTest : public testing::Test {
+// A chain of warm jobs on a window of 16 days.
+class WarmChainTest : public testing::Test {
  protected:
   static constexpr std::size_t kWindowDayCount = 16;
   using DrawRows = std::function<Matrix(std::size_t row_count, std::uint64_t seed)>;
@@ -81,11 +78,11 @@ class ChallengerTest : public testing::Test {
     const Matrix points = draw_rows(rows_.weights.size() / kWindowDayCount, 100 + ++day_);
     for (std::size_t row = 0; row < points.get_row_count(); ++row)
       std::ranges::copy(points.get_row(row), rows_.points.get_row(row * kWindowDayCount + get_newest_day()).begin());
-    job_ = run_job(job_.make_next_start(1.0 / kWindowDayCount));
+    job_ = run_job({.centers = job_.clusters.centers});
   }
 
   [[nodiscard]] TestRefinement run_job(const InitialCenters& initial) const {
-    return run_test_job(rows_, 600 * options_.k, options_, initial, {kWindowDayCount, get_newest_day()});
+    return run_test_job(rows_, 600 * options_.k, options_, initial);
   }
 
   [[nodiscard]] std::size_t get_newest_day() const { return day_ % kWindowDayCount; }
@@ -101,125 +98,20 @@ class ChallengerTest : public testing::Test {
   DrawRows draw_embeddings_ = draw_from({80, 96, 0.33, 1, 0.4, 1});
 };
 
-TEST_F(ChallengerTest, NightsWithoutChangeSolveNothingFromScratch) {
+TEST_F(WarmChainTest, NightsWithoutDriftSolveFromScratchAndKeepTheWarmCenters) {
   run_first_night(40, draw_embeddings_);
 
   for (std::size_t night = 1; night <= kWindowDayCount; ++night) {
     run_night(draw_embeddings_);
 
-    EXPECT_FALSE(job_.statistics.is_cold_solved()) << "night=" << night;
-    EXPECT_LE(job_.statistics.refinement_round_count(), 2);
-  }
-}
-
-TEST_F(ChallengerTest, JobSolvesFromScratchWithoutABaselineOrIfMuchWeightOrCostIsNew) {
-  run_first_night(40, draw_embeddings_);
-  InitialCenters cheaper = job_.make_next_start(0);
-  cheaper.baseline.value().set_cost(0.85 * job_.clusters.estimated_cost);
-
-  EXPECT_FALSE(run_job(job_.make_next_start(0.09)).statistics.is_cold_solved());
-  EXPECT_TRUE(run_job(job_.make_next_start(0.11)).statistics.is_cold_solved());
-  EXPECT_TRUE(run_job({.centers = job_.clusters.centers, .new_weight_share = 0}).statistics.is_cold_solved());
-  EXPECT_TRUE(run_job(cheaper).statistics.is_cold_solved());
-}
-
-// Rows that are much longer than 1 are certain.
-class OutlierSampler final : public CoresetSampler {
- public:
-  OutlierSampler(WeightedView rows, TestWindow window) : sampler_(rows, window) {}
-
-  [[nodiscard]] std::uint64_t get_row_count() const override { return sampler_.get_row_count(); }
-
-  [[nodiscard]] CoresetSample read_rows(SampleRange range) override {
-    CoresetSample sample = sampler_.read_rows(range);
-    const RowView points = sample.rows.points;
-    Matrix buffer = points.make_buffer();
-    for (std::size_t row = 0; row < sample.roles.size(); ++row) {
-      if (compute_squared_norm(points.read_row(row, buffer)) > 2) sample.roles[row] = RowRole::kCertain;
-    }
-    return sample;
-  }
-
- private:
-  MemorySampler sampler_;
-};
-
-TEST(ShortSearchTest, CentersOfOlderOutliersAreNoReasonToSolveFromScratch) {
-  const SolverOptions options{.k = 64};
-  WeightedPoints rows = TestPopulation(80, 32, 0.33, 1, 0.4, 1).draw_rows(48'000, 1);
-  for (std::size_t row = 0; row < 32; ++row) rows.points.get_row(row)[row] += 100;
-  OutlierSampler sampler(rows, {.day_count = 16});
-  const RefinedCenters clusters{.centers = solve_coreset(sampler, options).solution.clusters.means};
-
-  EXPECT_FALSE(challenge_centers(sampler, options, measure_baseline(sampler, options, clusters).value(),
-                                 clusters.centers, run_test_pair));
-}
-
-TEST(OutlierProfileTest, ShowsTheOutliersTotalCostButNotTheirClusters) {
-  const SolverOptions options{.k = 64};
-  const WeightedPoints inliers = TestPopulation(16, 48, 0.5, 0, 0, 1).draw_rows(32'000, 1);
-  const RefinedCenters clusters{.centers = solve_kmeans(inliers, options).clusters.means};
-  const auto measure_profile = [&](std::size_t outlier_count, std::size_t column) {
-    WeightedPoints rows = inliers;
-    for (std::size_t row = 0; row < outlier_count; ++row) rows.points.get_row(row)[column] += 10;
-    OutlierSampler sampler(rows, {.day_count = 16});
-    return measure_baseline(sampler, options, clusters).value().profile();
-  };
-  const proto::CostProfile profile = measure_profile(2000, 0);
-
-  EXPECT_FALSE(has_profile_changed(profile, measure_profile(2000, 1)));
-  EXPECT_TRUE(has_profile_changed(profile, measure_profile(500, 0)));
-}
-
-// The parameter is the topic count. With 16, each topic gets a center, so only the outliers offer a gain. With 80, the
-// other searches find local optima of about equal cost, which must not count as a gain.
-class OutlierSearchTest : public testing::TestWithParam<std::size_t> {};
-INSTANTIATE_TEST_SUITE_P(TopicCounts, OutlierSearchTest, testing::Values(16, 80));
-
-TEST_P(OutlierSearchTest, FindsBetterGroupsOfOutliers) {
-  const SolverOptions options{.k = 64};
-  const TestPopulation population(GetParam(), 48, 0.5, 0, 0, 1);
-  WeightedPoints rows = population.draw_rows(32'000, 1);
-  constexpr std::size_t kOutlierCount = 96;
-  for (float& value : std::span(rows.points.get_row(0).data(), kOutlierCount * 48)) value *= 20;
-  OutlierSampler sampler(rows, {.day_count = 16});
-  const auto is_challenged = [&](const Float64Matrix& centers) {
-    return challenge_centers(sampler, options, measure_baseline(sampler, options, {.centers = centers}).value(),
-                             centers, run_test_pair);
-  };
-  // The same clusters, and centers on arbitrary outliers.
-  const Float64Matrix centers = solve_coreset(sampler, options).solution.clusters.means;
-  Float64Matrix arbitrary_centers = centers;
-  for (std::size_t center = 0; center < options.k; ++center) {
-    if (compute_norm(centers.get_row(center)) > 2)
-      std::ranges::copy(rows.points.get_row(center), arbitrary_centers.get_row(center).begin());
-  }
-
-  EXPECT_FALSE(is_challenged(centers));
-  EXPECT_TRUE(is_challenged(arbitrary_centers));
-}
-
-TEST_F(ChallengerTest, JobsSolveFromScratchUntilHalfOfTheWeightIsNewAfterAColdSolutionHasWon) {
-  run_first_night(40, draw_embeddings_);
-  InitialCenters initial = job_.make_next_start(0.2);
-  initial.centers = resize_centers(initial.centers.get_view().slice_rows(0, 1), 40);
-  MemorySampler sampler(rows_);
-  // This warm solution has one distinct center, and stays so.
-  CoresetSolution poor = start_warm(sampler, options_, job_.make_next_start(0)).value();
-  poor.solution.clusters.means = initial.centers;
-  poor.mobility = Mobility::kNone;
-  job_ = choose_test_centers(rows_, /*is_sample=*/true, sampler, poor, options_, initial);
-  ASSERT_FALSE(job_.statistics.is_warm_start_kept());
-
-  for (std::size_t night = 1; night <= kWindowDayCount / 2 + 1; ++night) {
-    run_night(draw_embeddings_);
-
-    EXPECT_EQ(job_.statistics.is_cold_solved(), night <= kWindowDayCount / 2) << "night=" << night;
+    EXPECT_TRUE(job_.statistics.is_cold_solved()) << "night=" << night;
+    EXPECT_TRUE(job_.statistics.is_warm_start_kept()) << "night=" << night;
+    EXPECT_LE(job_.link_bytes, bound_comparison_bytes(40, 96));
   }
 }
 
 // No search on the coreset's rows finds these topics.
-TEST_F(ChallengerTest, WeakTopicsAreFoundAsTheyFillTheWindow) {
+TEST_F(WarmChainTest, WeakTopicsAreFoundAsTheyFillTheWindow) {
   run_first_night(kTopicCount, draw_from({kTopicCount, kDimension, 0, 0, 0, 1}));
   const DrawRows draw_topics = draw_from({kTopicCount, kDimension, 0.045, 0, 0, 2});
 
@@ -230,8 +122,8 @@ TEST_F(ChallengerTest, WeakTopicsAreFoundAsTheyFillTheWindow) {
             1.01 * compute_unweighted_cost(fresh, run_job({}).clusters.centers));
 }
 
-// The second field and the noise that it replaces have the same mean and covariance, so the cost profile stays.
-TEST_F(ChallengerTest, ShortSearchFindsAFieldThatReplacesNoise) {
+// The second field and the noise that it replaces have the same mean and covariance.
+TEST_F(WarmChainTest, FieldThatReplacesNoiseIsFound) {
   constexpr std::size_t kValueCount = 16;
   const auto draw_fields = [](bool is_noise) {
     return [=](std::size_t row_count, std::uint64_t seed) {

@@ -20,34 +20,21 @@ inline std::uint16_t compute_test_dither_seed(std::span<const float> row) {
   return static_cast<std::uint16_t>(compute_checksum(row, /*seed=*/1));
 }
 
-inline void run_test_pair(const std::function<void(std::size_t)>& task) { run_parallel(2, task); }
-
-// Row i of a sliding window belongs to day i % day_count.
-struct TestWindow {
-  [[nodiscard]] double get_age(std::size_t row) const {
-    return static_cast<double>((newest_day + day_count - row % day_count) % day_count) / static_cast<double>(day_count);
-  }
-
-  std::size_t day_count = 1;
-  std::size_t newest_day = 0;
-};
-
 // `rows` is in random order, and outlives the sampler. It is a sample of far more rows.
 class MemorySampler final : public CoresetSampler {
  public:
-  explicit MemorySampler(WeightedView rows, TestWindow window = {}) : rows_(rows), window_(window) {}
+  explicit MemorySampler(WeightedView rows) : rows_(rows) {}
 
   [[nodiscard]] std::uint64_t get_row_count() const override { return rows_.weights.size(); }
 
   [[nodiscard]] CoresetSample read_rows(SampleRange sample_range) override {
-    const auto [first_fraction, end_fraction, end_age] = sample_range;
+    const auto [first_fraction, end_fraction] = sample_range;
     const auto first = static_cast<std::size_t>(first_fraction * static_cast<double>(get_row_count()));
     const auto end = static_cast<std::size_t>(end_fraction * static_cast<double>(get_row_count()));
     CoresetSample sample;
     Matrix buffer = rows_.points.make_buffer();
     std::vector<std::size_t> row_indexes;
     for (std::size_t row = first; row < end; ++row) {
-      if (window_.get_age(row) >= end_age) continue;
       row_indexes.push_back(row);
       sample.rows.weights.push_back(rows_.weights[row] / (end_fraction - first_fraction));
       sample.roles.push_back(
@@ -59,7 +46,6 @@ class MemorySampler final : public CoresetSampler {
 
  private:
   WeightedView rows_;
-  TestWindow window_;
 };
 
 struct TestRegion {
@@ -81,11 +67,6 @@ struct TestRegion {
 };
 
 struct TestRefinement : RefineOutcome {
-  // Returns the start of a job that inherits this one's plan.
-  [[nodiscard]] InitialCenters make_next_start(double new_weight_share) const {
-    return {.centers = clusters.centers, .baseline = baseline, .new_weight_share = new_weight_share};
-  }
-
   std::deque<proto::CenterUpdate> updates;
   std::uint64_t link_bytes = 0;  // Of the first region.
 };
@@ -115,13 +96,10 @@ inline TestRefinement choose_test_centers(WeightedView rows, bool is_sample, Cor
     return replies;
   };
   steps.solve_cold = [&] { return encode_solution(solve_coreset(sampler, options)); };
-  steps.run_both = run_test_pair;
-  // Small tests take the decisions of large jobs.
-  steps.max_unconditional_work = 0;
+  steps.run_both = [](const std::function<void(std::size_t)>& task) { run_parallel(2, task); };
   static_cast<RefineOutcome&>(result) =
-      choose_centers(sampler, encode_solution(solution), initial, options,
+      choose_centers(encode_solution(solution), initial,
                      {rows.points.dimension, kRegionCount, 0.05, options.is_cosine, shared_centers}, steps);
-  if (!result.statistics.is_cold_solved()) result.baseline = initial.baseline;
   return result;
 }
 
@@ -134,8 +112,8 @@ inline TestRefinement refine_on_regions(WeightedView rows, const CoresetSolution
 
 // `rows` is the reservoir of much larger data, and the coreset is a prefix of it. `initial` is empty in a cold job.
 inline TestRefinement run_test_job(WeightedView rows, std::size_t coreset_row_count, const SolverOptions& options,
-                                   const InitialCenters& initial, TestWindow window = {}) {
-  MemorySampler sampler({rows.points.slice_rows(0, coreset_row_count), rows.weights.first(coreset_row_count)}, window);
+                                   const InitialCenters& initial) {
+  MemorySampler sampler({rows.points.slice_rows(0, coreset_row_count), rows.weights.first(coreset_row_count)});
   const std::optional<CoresetSolution> warm = start_warm(sampler, options, initial);
   return choose_test_centers(rows, /*is_sample=*/true, sampler, warm ? *warm : solve_coreset(sampler, options), options,
                              initial);

@@ -57,8 +57,6 @@ struct ReservoirOutcome {
   // Empty unless the plan is inherited. A region whose reservoir was empty has a header without fields.
   std::vector<proto::RegionHeader> inherited_headers;
   std::vector<proto::CoresetOutcome> forecasts;  // Likewise.
-  // Set if the plan is inherited: the share of the weight that the warm-start job lacked.
-  std::optional<double> new_weight_share;
 };
 
 // Throws kInvalidArgument if fewer than k rows remain after the transform.

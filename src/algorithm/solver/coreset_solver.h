@@ -9,7 +9,6 @@
 #include "algorithm/solver/coreset_sampler.h"
 #include "algorithm/solver/solver.h"
 #include "base/matrix.h"
-#include "proto/refinement.pb.h"
 
 // Solves k-means on a coreset, of which it holds only a part in memory. Fits no validation row.
 namespace coreset {
@@ -18,10 +17,6 @@ struct InitialCenters {
   Float64Matrix centers;  // Scaled like the job's rows. A cold job has none.
   // Whether they come from a job with the same rows and parameters, so that they are the result.
   bool is_final = false;
-  // The warm-start job's, if this job has inherited its plan, and so its units and most of its coreset.
-  std::optional<proto::ChallengerBaseline> baseline;
-  // The share of the weight that the warm-start job lacked.
-  double new_weight_share = 1;
 };
 
 struct CoresetSolution {

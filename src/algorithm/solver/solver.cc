@@ -249,7 +249,8 @@ Solution search_from_summary(WeightedView rows, std::size_t k, bool is_cosine, R
 // The number of starts depends on the problem's shape alone, so that the result is reproducible.
 Solution search_from_scratch(WeightedView rows, const SolverOptions& options) {
   const std::size_t k = options.k;
-  const std::size_t work = estimate_search_work(rows.points.row_count, rows.points.dimension, k);
+  // Of one search, in units of about 0.1 µs of CPU time.
+  const std::size_t work = rows.points.row_count * (rows.points.dimension + 96) * (1 + k / 256);
   const std::size_t restart_count = std::clamp<std::size_t>(kRestartWork / work, 1, kMaxRestartCount);
   std::vector<Solution> solutions(restart_count + (k > 1 && k <= kMaxSummaryK ? 1 : 0));
   run_parallel(solutions.size(), [&](std::size_t start) {
@@ -304,10 +305,6 @@ std::size_t count_distinct_rows(RowView points, std::size_t max_row_count) {
 std::size_t count_search_rows(std::size_t k) {
   return std::max(kMinSearchRowsPerCenter * k,
                   std::clamp(kSearchRowsPerCenter * k, kMinSearchRowCount, kMaxSearchRowCount));
-}
-
-std::size_t estimate_search_work(std::size_t row_count, std::size_t dimension, std::size_t k) {
-  return row_count * (dimension + 96) * (1 + k / 256);
 }
 
 Solution solve_kmeans(WeightedView rows, const SolverOptions& options, Solution start) {

@@ -26,9 +26,6 @@ std::size_t count_distinct_rows(RowView points, std::size_t max_row_count);
 // Returns the number of rows on which a search from scratch runs. More rows only refine its solution.
 std::size_t count_search_rows(std::size_t k);
 
-// Of one search from scratch, in units of about 0.1 µs of CPU time.
-std::size_t estimate_search_work(std::size_t row_count, std::size_t dimension, std::size_t k);
-
 // Returns min(k, distinct rows) distinct centers; if there are at most k distinct rows, exactly those. `start` is
 // empty, or the solution for a sample of the rows. Throws kInvalidArgument if k is 0, the weights are invalid, or the
 // cost underflows.

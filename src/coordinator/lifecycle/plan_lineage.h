@@ -1,6 +1,6 @@
 // Which jobs may pass on their plan, and for which jobs nodes may keep data. Performs no I/O.
 //
-// A job's lineage is the job and the lineage of its plan source. Its plan, its challenger and its slices at the relays
+// A job's lineage is the job and the lineage of its plan source. Its plan and its slices at the relays
 // may hold traces of every row that those jobs selected. The catalog keeps the selections, and the job store the plan
 // sources, also of deleted jobs.
 #pragma once

@@ -51,7 +51,7 @@ struct JobSources {
   const SourceJob* comparison = nullptr;
   // Whether `warm_start` had the same rows and parameters, so that its centers are the result.
   bool is_warm_start_final = false;
-  // Equals `warm_start` if the job may inherit its plan and challenger: it is a cluster job with the same dataset, k,
+  // Equals `warm_start` if the job may inherit its plan: it is a cluster job with the same dataset, k,
   // epsilon, seed, metric, scaling and algorithm version, and no row from which its state derives was purged. A
   // restarted job decides the same, and a rerun as its original did.
   const SourceJob* plan_source = nullptr;

@@ -1,13 +1,10 @@
 #include "coordinator/results/decoded_parts.h"
 
-#include <algorithm>
 #include <ranges>
 
-#include "algorithm/solver/challenger.h"
 #include "algorithm/solver/coreset_solver.h"
 #include "algorithm/solver/row_solver.h"
 #include "base/hash.h"
-#include "base/matrix_operations.h"
 #include "base/message.h"
 #include "base/task_context.h"
 
@@ -16,8 +13,6 @@ namespace {
 
 // Half of a small host's cores, since the job's first steps need the others.
 constexpr std::size_t kPrefetchTaskCount = 4;
-// A sample waits for the batch that is being searched.
-constexpr std::size_t kLabelBatchPartCount = 64;
 
 template <typename Slots>
 auto get_slot(Slots& slots, const std::string& key) {
@@ -65,8 +60,6 @@ void DecodedParts::prefetch_parts(const SourceJob& source) {
   BlobReader& blobs = source.coreset_blobs;
   const auto stored = parse_message<proto::StoredCoreset>(load_required_blob(blobs, kResultKey));
   if (stored.format_version() != kResultFormatVersion) return;
-  const auto labels = parse_message<proto::StoredLabels>(blobs.load_blob(kBaselineLabelsKey).value_or(""));
-  labels_.lock()->restore_labels(labels);
   std::vector<std::shared_ptr<const PartCodec>> codecs;
   for (const std::string& key : stored.header_keys())
     codecs.push_back(decode_header(key, load_required_blob(blobs, key)));
@@ -74,11 +67,10 @@ void DecodedParts::prefetch_parts(const SourceJob& source) {
     check_stored_fields(part.region_index() < codecs.size(), "parts and header_keys");
     return get_part_range(get_layout(codecs[part.region_index()]->get_header()), part.part_index());
   };
-  const auto list_parts = [&](std::span<const SampleRange> ranges) {
+  const auto list_parts = [&](SampleRange range) {
     std::vector<const proto::CalibratedPart*> parts;
     for (const proto::CalibratedPart& part : stored.parts()) {
-      if (std::ranges::any_of(ranges, std::bind_front(is_part_sampled, get_range(part), part.age())))
-        parts.push_back(&part);
+      if (is_part_sampled(get_range(part), range)) parts.push_back(&part);
     }
     return parts;
   };
@@ -95,7 +87,7 @@ void DecodedParts::prefetch_parts(const SourceJob& source) {
   std::uint64_t row_count = 0;
   for (const auto& codec : codecs) row_count += codec->get_header().plan().expected_row_count();
   for (const SampleRange range : list_warm_ranges(row_count, source.centers.get_row_count())) {
-    const auto descriptions = list_parts({&range, 1});
+    const auto descriptions = list_parts(range);
     const auto parts = read_parts(descriptions);
     std::vector<SampledPart> samples;
     for (const auto [description, part] : std::views::zip(descriptions, parts)) {
@@ -103,17 +95,6 @@ void DecodedParts::prefetch_parts(const SourceJob& source) {
           .select_rows(part->attributes.weights, range);
     }
     searches_.lock()->add_parts(samples, scale_centers(source.centers, stored.value_scale()));
-  }
-
-  if (!std::ranges::contains(source.result.blob_keys(), kBaselineKey)) return;
-  const auto baseline = parse_message<proto::ChallengerBaseline>(load_required_blob(blobs, kBaselineKey));
-  if (!baseline.has_blocks() || codecs.empty()) return;
-  const Matrix centers =
-      parse_matrix(baseline.centers(), codecs.front()->get_anchors().dimension, "challenger baseline");
-  for (const auto batch :
-       list_parts(list_labeled_ranges(row_count, baseline)) | std::views::chunk(kLabelBatchPartCount)) {
-    const auto parts = read_parts(batch);
-    labels_.lock()->add_parts(parts, centers);
   }
 }
 
@@ -141,7 +122,6 @@ void DecodedParts::clear_parts() {
   stop_source_.request_stop();
   if (prefetch_task_.valid()) prefetch_task_.wait();
   *state_.lock() = {};
-  *labels_.lock() = {};
   clear_searches();
 }
 

@@ -7,7 +7,6 @@
 #include <stop_token>
 #include <string>
 
-#include "algorithm/coreset/part_labels.h"
 #include "algorithm/coreset/part_searches.h"
 #include "algorithm/coreset/sample_assembly.h"
 #include "base/guarded.h"
@@ -37,7 +36,7 @@ class DecodedParts {
   ~DecodedParts() { clear_parts(); }
 
   // Starts to decode the headers of `source`, which must outlive the object, and to decode and search the parts that
-  // a warm start reads. Then decodes and labels those that the challenger reads. May be called once.
+  // a warm start reads. May be called once.
   void start_prefetch(const SourceJob& source);
 
   // `header` is the blob with `key`.
@@ -45,11 +44,6 @@ class DecodedParts {
   // Throws as load_part, unless it has the part.
   [[nodiscard]] std::shared_ptr<const DecodedPart<CompactPart>> read_part(
       BlobReader& blobs, const std::string& key, const std::shared_ptr<const PartCodec>& codec);
-  // See PartLabels.
-  [[nodiscard]] Assignment label_sample(std::span<const SampledPart> parts, RowView rows, MatrixView centers) {
-    return labels_.lock()->label_sample(parts, rows, centers);
-  }
-  [[nodiscard]] proto::StoredLabels encode_labels() { return labels_.lock()->encode_labels(); }
   // See PartSearches.
   [[nodiscard]] SearchResult search_sample(std::span<const SampledPart> parts, RowView rows,
                                            Float64MatrixView centers) {
@@ -74,7 +68,6 @@ class DecodedParts {
 
   Runtime& runtime_;
   Guarded<State> state_;
-  Guarded<PartLabels> labels_;
   Guarded<PartSearches> searches_;
   std::stop_source stop_source_;
   std::shared_future<void> prefetch_task_;

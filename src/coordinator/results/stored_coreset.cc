@@ -92,7 +92,7 @@ class StoredCoresetReader final : public ResultReader {
   [[nodiscard]] CoresetSample read_rows(SampleRange range) override {
     std::vector<const proto::CalibratedPart*> parts;
     for (const proto::CalibratedPart& part : stored_.parts()) {
-      if (is_part_sampled(get_range(part), part.age(), range)) parts.push_back(&part);
+      if (is_part_sampled(get_range(part), range)) parts.push_back(&part);
     }
     std::vector<SampledPart> samples(parts.size());
     for (std::size_t first = 0; first < parts.size();) {
@@ -112,16 +112,12 @@ class StoredCoresetReader final : public ResultReader {
       first = end;
     }
     // The anchors' weights precede calibration, and the whole coreset has no sampling error for them to correct.
-    const bool has_all_slices = range.end_age >= 1;
-    CoresetSample sample =
-        assemble_sample(samples, stored_.dimension(), has_all_slices && range.end_fraction - range.first_fraction < 1);
+    CoresetSample sample = assemble_sample(samples, stored_.dimension(), range.end_fraction - range.first_fraction < 1);
     CompactRows& points = sample.rows.points;
-    if (has_all_slices) {
-      points = CompactRows::concatenate_rows(std::array<CompactRows, 2>{points, decode_appended_rows()},
-                                             stored_.dimension());
-      sample.rows.weights.append_range(decode_weights(groups_.size()));
-      sample.roles.resize(sample.rows.weights.size(), RowRole::kCertain);
-    }
+    points =
+        CompactRows::concatenate_rows(std::array<CompactRows, 2>{points, decode_appended_rows()}, stored_.dimension());
+    sample.rows.weights.append_range(decode_weights(groups_.size()));
+    sample.roles.resize(sample.rows.weights.size(), RowRole::kCertain);
     points = points.scale_rows(1 / stored_.value_scale());
     return sample;
   }

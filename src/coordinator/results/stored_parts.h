@@ -15,10 +15,6 @@ namespace coreset {
 
 // The blob that describes a done job's coreset: a proto::StoredCoreset, or in version 1 a proto::StoredResult.
 inline constexpr const char* kResultKey = "result";
-// A proto::ChallengerBaseline, if the job has one.
-inline constexpr const char* kBaselineKey = "baseline";
-// A proto::StoredLabels for that baseline's centers, if the job has one.
-inline constexpr const char* kBaselineLabelsKey = "baseline-labels";
 inline constexpr std::uint32_t kResultFormatVersion = 4;
 // A job selects a larger coreset if the estimated error of the previous one exceeds ε.
 inline constexpr int kMaxAttemptCount = 3;

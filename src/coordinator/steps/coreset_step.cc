@@ -336,7 +336,7 @@ std::shared_ptr<const RowAttributes> CoresetTransfer::read_attributes(const Part
 std::vector<SampledPart> CoresetTransfer::read_sampled_parts(SampleRange range) {
   std::vector<const PartLocation*> parts;
   for (const PartLocation& part : parts_) {
-    if (is_part_sampled(part.range, part.age, range)) parts.push_back(&part);
+    if (is_part_sampled(part.range, range)) parts.push_back(&part);
   }
   std::vector<SampledPart> samples(parts.size());
   // The stored parts are decoded while the others arrive.
@@ -358,19 +358,12 @@ std::vector<SampledPart> CoresetTransfer::read_sampled_parts(SampleRange range) 
 }
 
 CoresetSample CoresetTransfer::read_rows(SampleRange range) {
-  return assemble_sample(read_sampled_parts(range), request_.plan.dimension, range.end_age >= 1);
-}
-
-LabeledSample CoresetTransfer::read_labeled_rows(SampleRange range, MatrixView centers) {
-  const std::vector<SampledPart> parts = read_sampled_parts(range);
-  LabeledSample sample{assemble_sample(parts, request_.plan.dimension, range.end_age >= 1), {}};
-  sample.assignment = decoded_parts_.label_sample(parts, sample.rows.points, centers);
-  return sample;
+  return assemble_sample(read_sampled_parts(range), request_.plan.dimension, /*should_match_anchors=*/true);
 }
 
 SearchedSample CoresetTransfer::read_searched_rows(SampleRange range, Float64MatrixView centers) {
   const std::vector<SampledPart> parts = read_sampled_parts(range);
-  SearchedSample sample{assemble_sample(parts, request_.plan.dimension, range.end_age >= 1), {}};
+  SearchedSample sample{assemble_sample(parts, request_.plan.dimension, /*should_match_anchors=*/true), {}};
   sample.search = decoded_parts_.search_sample(parts, sample.rows.points, centers);
   return sample;
 }

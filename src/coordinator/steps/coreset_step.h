@@ -71,7 +71,6 @@ class CoresetTransfer final : public CoresetSampler {
   [[nodiscard]] std::shared_ptr<const RowAttributes> read_attributes(const PartLocation& part) const;
   [[nodiscard]] std::shared_ptr<const PartRows> read_part(const PartLocation& part) const;
   [[nodiscard]] CoresetSample read_rows(SampleRange range) override;
-  [[nodiscard]] LabeledSample read_labeled_rows(SampleRange range, MatrixView centers) override;
   [[nodiscard]] SearchedSample read_searched_rows(SampleRange range, Float64MatrixView centers) override;
   [[nodiscard]] DeliveredError get_delivered_error() const;
   void wait_for_parts() const;

@@ -14,7 +14,6 @@
 #include "coordinator/relay_client/site_reports.h"
 #include "coordinator/steps/assign_step.h"
 #include "coordinator/steps/center_steps.h"
-#include "coordinator/steps/refine_step.h"
 #include "coordinator/steps/reservoir_steps.h"
 #include "coordinator/steps/summary_steps.h"
 
@@ -89,17 +88,9 @@ proto::JobResult cluster_rows(JobOperation& operation, RegionClients& regions, s
   initial_centers.is_final =
       sources.is_warm_start_final && sources.warm_start->result.solver().refinement_round_count() > 0 &&
       decode_transform(sources.warm_start->result.transform(), job.dimension()).origin == column_transform.origin;
-  std::uint32_t inheritance_count = 0;
-  if (outcome.new_weight_share) {
-    inheritance_count = sources.plan_source->result.plan().inheritance_count() + 1;
-    initial_centers.baseline = load_baseline(sources.plan_source->result, sources.plan_source->coreset_blobs);
-    if (initial_centers.baseline) initial_centers.baseline->mutable_blocks()->set_search_index(inheritance_count);
-    initial_centers.new_weight_share = *outcome.new_weight_share;
-  }
   proto::JobResult result = summarize_reservoirs(
       operation, regions, {job, transform, sources, initial_centers, steps, decoded_parts}, outcome);
   steps.store_plan(outcome, result);
-  result.mutable_plan()->set_inheritance_count(inheritance_count);
   const RoundingOutcome rounding = check_rounding_errors(job, measured, outcome, result.estimated_cost());
   result.set_has_float64_coreset(
       needs_float64_coreset(transform, outcome.total_weight, result.estimated_cost(), job.epsilon()));

@@ -1,9 +1,6 @@
 #include "coordinator/steps/refine_step.h"
 
-#include <algorithm>
-
 #include "base/message.h"
-#include "coordinator/results/stored_parts.h"
 #include "coordinator/steps/solve_step.h"
 
 namespace coreset {
@@ -35,27 +32,9 @@ RefineOutcome run_refine_step(JobOperation& operation, const RegionClients& regi
   operation.progress.start_step("refine");
   const RefinementOptions options{job.dimension(), regions.size(), job.epsilon(), job.has_unit_centers(),
                                   request.shared_centers};
-  RefineOutcome chosen = choose_centers(sampler, solution, request.initial, make_solver_options(job), options, steps);
+  RefineOutcome chosen = choose_centers(solution, request.initial, options, steps);
   operation.progress.finish_step("refine");
   return chosen;
-}
-
-std::optional<proto::ChallengerBaseline> load_baseline(const proto::JobResult& result, BlobReader& blobs) {
-  if (!std::ranges::contains(result.blob_keys(), kBaselineKey)) return std::nullopt;
-  return parse_message<proto::ChallengerBaseline>(load_required_blob(blobs, kBaselineKey));
-}
-
-void store_baseline(JobContext& context, const RefineOutcome& outcome, const InitialCenters& initial,
-                    const proto::StoredLabels& labels, proto::JobResult& result) {
-  const auto& baseline = outcome.statistics.is_cold_solved() ? outcome.baseline : initial.baseline;
-  if (!baseline) return;
-  if (baseline->has_blocks() && !labels.parts().empty()) {
-    context.store_blob(kBaselineLabelsKey, labels.SerializeAsString());
-    result.add_blob_keys(kBaselineLabelsKey);
-  }
-  result.add_blob_keys(kBaselineKey);
-  if (!outcome.statistics.is_cold_solved() && !context.link_blobs({kBaselineKey}).empty()) return;
-  context.store_blob(kBaselineKey, baseline->SerializeAsString());
 }
 
 }  // namespace coreset

@@ -96,7 +96,6 @@ ReservoirOutcome ReservoirSteps::inherit_plan(const SourceJob& source, const Get
   }
   if (const auto reason = find_coreset_renewal_reason(JobPlan(job_), used_headers, forecasts)) throw StalePlan(*reason);
   outcome.inherited_headers = std::move(headers);
-  outcome.new_weight_share = compute_new_weight_share(partitions_, std::vector(std::from_range, earlier.regions()));
   *measured_.value().index_plan.mutable_transform() = outcome.transform;
   initial_centers_ = get_initial_centers(get_measured());
   return outcome;

@@ -152,8 +152,6 @@ proto::JobResult summarize_reservoirs(JobOperation& operation, RegionClients& re
 
   proto::JobResult result;
   *result.mutable_solver() = refined.statistics;
-  store_baseline(operation.dependencies.context, refined, initial_centers, inputs.decoded_parts.encode_labels(),
-                 result);
   proto::AccuracyCheck accuracy = estimate_accuracy(*transfer, clusters.estimated_cost);
   while (!(accuracy.estimated_error() <= plan.epsilon)) {
     if (is_complete || accuracy.attempt_count() == kMaxAttemptCount) {
@@ -188,8 +186,8 @@ proto::JobResult summarize_reservoirs(JobOperation& operation, RegionClients& re
   if (inputs.sources.warm_start != nullptr) operation.progress.finish_step("finish");
   result.MergeFrom(finished.value().result);
   inputs.decoded_parts.clear_parts();
-  // The transfer and the calibration continue meanwhile. Without a baseline, the next job searches all rows anyway.
-  if (inputs.sources.warm_start == nullptr && refined.baseline)
+  // The transfer and the calibration continue meanwhile.
+  if (inputs.sources.warm_start == nullptr && !is_complete)
     operation.run_task([&] { inputs.reservoir_steps.share_centers(reservoirs, clusters); });
   LabeledCoreset coreset = calibration->finish_labeling(*target);
   // Earlier centers stand for the last round's only if both give about the same rows to each cluster.
