@@ -29,6 +29,9 @@ constexpr const char* kToolEntryPattern =
     "@(.*|~$*|__MACOSX|__pycache__|Thumbs.db|desktop.ini|lost+found|_temporary|_logs|_tmp.*|_task_tmp.*|__magic*)";
 // The directories in which those tasks write until their job commits.
 constexpr const char* kStagingDirectoryPattern = "@(_temporary|_tmp.*|_task_tmp.*|__magic*|.@(spark|hive)-staging*)";
+// The hidden files that a finished directory may have. Copy programs write to any other hidden name, and then rename
+// it.
+constexpr const char* kPlaceholderFilePattern = ".@(*keep*|gitignore|empty|placeholder|DS_Store|directory|_*)";
 // Markers, checksums, documentation and scripts. A file of any other unknown type may hold rows, and its reader refuses
 // it.
 constexpr const char* kCompanionFilePattern =
@@ -76,20 +79,31 @@ void check_holds_no_data_file(const fs::path& directory, const fs::path& subdire
               directory.string(), missing_entry, staging_directory.string());
 }
 
+// Returns `directory` and the ancestors that may be the root of its table, which is above the KEY=VALUE directories.
+std::vector<fs::path> list_table_roots(const fs::path& directory) {
+  std::vector roots{get_canonical_input(directory)};
+  while (matches_pattern(roots.back(), "*=*") && get_parent_input(roots.back()) != roots.back())
+    roots.push_back(get_parent_input(roots.back()));
+  return roots;
+}
+
+bool has_success_marker(const fs::path& table, std::span<const fs::path> files) {
+  const fs::path marker = table / "_SUCCESS";
+  return is_input_present(marker) && std::ranges::all_of(files, [&](const fs::path& file) {
+           return get_input_modification_time_ns(file) <= get_input_modification_time_ns(marker);
+         });
+}
+
 // Hadoop's committer moves files into place one by one, in its version 2 as each task ends, and writes _SUCCESS last.
-// An appending job leaves the earlier _SUCCESS, and both entries are above the KEY=VALUE directories of a table.
+// An appending job leaves the earlier _SUCCESS.
 void check_write_is_committed(const fs::path& directory, std::span<const fs::path> files) {
-  for (fs::path table = get_canonical_input(directory);; table = get_parent_input(table)) {
+  check_single_databricks_write(directory);
+  for (const fs::path& table : list_table_roots(directory)) {
     const fs::path staging_directory = table / "_temporary";
-    const fs::path marker = table / "_SUCCESS";
-    const auto is_uncommitted = [&](const fs::path& file) {
-      return get_input_modification_time_ns(file) > get_input_modification_time_ns(marker);
-    };
     if (is_input_directory(staging_directory) && !is_empty_input(staging_directory) &&
-        (!is_input_present(marker) || std::ranges::any_of(files, is_uncommitted))) {
+        !has_success_marker(table, files)) {
       refuse_unfinished_write(directory, "_SUCCESS file as recent as its data", staging_directory);
     }
-    if (!matches_pattern(table, "*=*")) return;
   }
 }
 
@@ -117,13 +131,33 @@ DirectoryListing list_entries(const fs::path& directory) {
   return listing;
 }
 
-// An input whose files are all uncommitted must not pass for one without rows, for which no job waits.
 void check_has_no_staging_directory(const fs::path& root, const fs::path& directory) {
   for (const fs::path& path : list_readable_children(directory)) {
     if (matches_pattern(path, kStagingDirectoryPattern) && !is_empty_input(path))
-      refuse_unfinished_write(root, "committed file", path);
-    if (!is_input_link(path) && is_input_directory(path)) check_has_no_staging_directory(root, path);
+      refuse_unfinished_write(root, "committed rows", path);
   }
+}
+
+// `directory` is in the tree of `root`, whose data files are all empty.
+void check_has_no_open_file(const fs::path& root, const fs::path& directory) {
+  for (const fs::path& path : list_readable_children(directory)) {
+    if (is_input_directory(path)) {
+      if (is_input_link(path) || matches_pattern(path, kToolEntryPattern)) continue;
+      check_has_no_staging_directory(root, path);
+      check_has_no_open_file(root, path);
+    } else if (matches_pattern(path, ".*") ? !matches_pattern(path, kPlaceholderFilePattern)
+                                           : has_data_extension(path)) {
+      const auto has_marker = [&](const fs::path& table) { return has_success_marker(table, {&path, 1}); };
+      if (std::ranges::none_of(list_table_roots(directory), has_marker))
+        refuse_unfinished_write(root, "committed rows", path);
+    }
+  }
+}
+
+// No job waits for an input without rows, so nothing in it or in its table may show that rows are being written.
+void check_empty_input_is_finished(const fs::path& root) {
+  for (const fs::path& table : list_table_roots(root)) check_has_no_staging_directory(root, table);
+  check_has_no_open_file(root, root);
 }
 
 // Symbolic links are followed last, so that a file keeps its own path if it has one below `root`.
@@ -144,7 +178,7 @@ std::vector<fs::path> list_directory_tree(const fs::path& root, const fs::path& 
     for (const fs::path& entry : listing.files)
       is_input_link(entry) ? pending.push_back(entry) : pending.push_front(entry);
   }
-  if (files.empty()) check_has_no_staging_directory(root, root);
+  if (std::ranges::all_of(files, is_empty_input)) check_empty_input_is_finished(root);
   std::ranges::sort(files, [](const fs::path& left, const fs::path& right) {
     return std::ranges::lexicographical_compare(left, right, precedes_naturally, &fs::path::native, &fs::path::native);
   });

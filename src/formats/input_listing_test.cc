@@ -14,7 +14,7 @@ class InputListingTest : public ReaderTestFixture {
   void create_files(std::initializer_list<std::string> names) const {
     for (const std::string& name : names) {
       fs::create_directories(get_path(name).parent_path());
-      static_cast<void>(write_file(name, ""));
+      static_cast<void>(write_file(name, "x"));
     }
   }
 

@@ -56,6 +56,8 @@ std::vector<std::string> list_matching_names(const fs::path& directory, const ch
               directory.string(), format_name);
 }
 
+}  // namespace
+
 // Databricks marks each write by _started_ID and _committed_ID, and keeps overwritten files until a VACUUM.
 void check_single_databricks_write(const fs::path& directory) {
   std::set<std::string> transaction_ids;
@@ -67,8 +69,6 @@ void check_single_databricks_write(const fs::path& directory) {
   throw Error(ErrorCode::kUnavailable, "cannot read directory={0}: it has _started{1} but no _committed{1}",
               directory.string(), *transaction_ids.begin());
 }
-
-}  // namespace
 
 void check_directory_is_not_table(const fs::path& directory) {
   for (const TableMarker& marker : kTableMarkers) {

@@ -9,6 +9,9 @@ namespace coreset {
 // Refuses the root of a table, such as Delta Lake, in which only a log tells which files hold the rows.
 void check_directory_is_not_table(const std::filesystem::path& directory);
 
+// Refuses a directory that Databricks is writing, or has written more than once.
+void check_single_databricks_write(const std::filesystem::path& directory);
+
 // Refuses a Parquet file that lies in such a table. The files must exist.
 void check_files_are_outside_tables(std::span<const std::filesystem::path> files);
 

@@ -70,6 +70,7 @@ def test_wrong_dimension_names_site_and_both_dimensions(input_directory, rows_pa
 @pytest.mark.parametrize("size_bytes", [0, 5, 100, 128, 128 + 96 * 199, 128 + 96 * 200 - 1])
 def test_truncated_file_is_named(input_directory, rows_path, size_bytes):
     rows_path.write_bytes(rows_path.read_bytes()[:size_bytes])
+    (rows_path.parent / "_SUCCESS").touch()
 
     assert "site1-001/rows.npy" in get_error_message(input_directory)
 

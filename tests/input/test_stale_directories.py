@@ -1,5 +1,6 @@
 """Directories that themselves show that they are stale or incomplete."""
 
+import os
 import shutil
 
 import numpy as np
@@ -98,6 +99,47 @@ def test_uncommitted_databricks_write_is_refused(tmp_path):
         count_rows(tmp_path)
     (tmp_path / "_committed_17").touch()
     assert count_rows(tmp_path) == 100
+
+
+UNFINISHED_ENTRIES = [
+    "_temporary/0/task_0/dt=2/part-0.parquet",
+    ".spark-staging-1/dt=2/part-0.parquet",
+    "dt=2/_started_1",
+    "dt=2/.part-0.parquet.x7Kq2a",
+    "dt=2/hour=0/.part-0-0.inprogress",
+    "dt=2/part-0.csv",
+]
+
+
+def test_day_that_is_still_being_written_is_no_day_without_rows(fleet, tmp_path):
+    for index, entry in enumerate(UNFINISHED_ENTRIES):
+        table = tmp_path / f"table-{index}"
+        (table / "dt=2").mkdir(parents=True)
+        (table / "_SUCCESS").touch()
+        os.utime(table / "_SUCCESS", (0, 0))
+        (table / entry).parent.mkdir(parents=True, exist_ok=True)
+        (table / entry).touch()
+        for path in (table, table / "dt=2"):
+            with pytest.raises(coreset.UnavailableError, match=r"unfinished write|no _committed_1"):
+                fleet.ingest_rows(fleet.A, path)
+    assert fleet.list_partition_names() == [[], [], []]
+
+
+def test_finished_day_without_rows_is_ingested(fleet, tmp_path):
+    days = [[], [".gitkeep", ".DS_Store"], ["part-0.csv", ".part-0.csv.crc", "_SUCCESS", "._SUCCESS.crc"]]
+    for index, names in enumerate(days):
+        (directory := tmp_path / f"table/dt={index}").mkdir(parents=True)
+        for name in names:
+            (directory / name).touch()
+    fleet.ingest_rows(fleet.A, tmp_path / "table")
+    assert fleet.list_partition_names() == [["0", "1", "2"], [], []]
+
+
+def test_csv_part_of_an_uncommitted_databricks_write_is_refused(tmp_path):
+    (tmp_path / "part-0.csv").write_text("x,y\n1.5,2\n3,4.5\n")
+    (tmp_path / "_started_17").touch()
+    with pytest.raises(coreset.UnavailableError, match="no _committed_17"):
+        count_rows(tmp_path)
 
 
 def test_copy_of_a_file_with_ids_is_refused(fleet, tmp_path):
