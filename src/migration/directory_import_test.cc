@@ -1,6 +1,7 @@
 // tests/stored_formats/test_upgraded_commands.py describes the fixture upgrade-3.
 #include <gmock/gmock.h>
 
+#include "base/message.h"
 #include "catalog/commands/catalog_plans.h"
 #include "job_store/testing/error_matchers.h"
 #include "migration/catalog_conversion.h"
@@ -171,12 +172,46 @@ TEST(DirectoryImportTest, MalformedRequestCommitsNothing) {
                      request = sent;
                      return proto::HolderImportReply();
                    });
-  const auto commit_request = [&] { commit_holder_import(*upgrade.leader, {"strings", kSite, kSite}, request); };
+  const auto commit_request = [&] {
+    commit_holder_import(*upgrade.leader, {"strings", kSite, kSite}, request, HolderPermission::kWholeSite);
+  };
   request.mutable_partitions(1)->mutable_description()->set_name("+00000001");
   EXPECT_THAT(commit_request, throws_error(ErrorCode::kInvalidArgument, "overlaps"));
   request.mutable_partitions()->RemoveLast();
   EXPECT_THAT(commit_request, throws_error(ErrorCode::kInvalidArgument, "row_count=7, expected 12"));
   EXPECT_EQ(upgrade.log.get_committed_position().index(), 1);
+}
+
+TEST(DirectoryImportTest, HolderWithoutWritePermissionCannotReplaceAPlaceholder) {
+  UpgradeFixture upgrade("fixture-1");
+  upgrade.import_tables();
+  MemoryFileSystem disk = upgrade.load_disk(kSite);
+  const FileContents files = read_files(disk, "/store", ".rows");
+
+  EXPECT_THAT(upgrade.start_holder(disk, kSite, HolderPermission::kOwnCopies), testing::HasSubstr("may not import"));
+
+  EXPECT_EQ(read_files(disk, "/store", ".rows"), files);
+  for (const auto state = upgrade.leader->read_state(); const auto& [dataset, catalog] : state->get_datasets())
+    EXPECT_TRUE(catalog.sites.at(kSite).holders.at(kSite).needs_import) << dataset;
+  EXPECT_EQ(upgrade.start_holder(disk, kSite), "");
+}
+
+TEST(DirectoryImportTest, ReplicaWithoutWritePermissionKeepsItsRowsAndChangesNoPartition) {
+  UpgradeFixture upgrade("fixture-3");
+  upgrade.import_tables();
+  MemoryFileSystem disk = upgrade.load_disk(kReplica);
+  const std::size_t file_count = read_files(disk, "/store", ".rows").size();
+
+  EXPECT_EQ(upgrade.start_holder(disk, kReplica, HolderPermission::kOwnCopies), "");
+
+  EXPECT_EQ(read_files(disk, "/store", ".rows").size(), file_count);
+  upgrade.log.replay_entries([](std::uint64_t index, std::string_view payload) {
+    const auto entry = parse_message<proto::CatalogEntry>(payload);
+    if (entry.is_import()) return;
+    EXPECT_THAT(entry.job_changes(), IsEmpty()) << index;
+    for (const proto::SiteChange& change : entry.site_changes())
+      EXPECT_EQ(change.added_partitions_size() + change.removals_size() + change.used_key_checksums_size(), 0) << index;
+  });
 }
 
 using FixtureHolder = std::pair<std::string, std::string>;

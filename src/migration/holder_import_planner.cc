@@ -91,9 +91,10 @@ class ImportPlanner {
     }
   }
 
-  proto::CatalogEntry plan_entry() && {
-    if (has_recorded_version_) {
-      replace_placeholders();
+  proto::CatalogEntry plan_entry(HolderPermission permission) && {
+    if (has_recorded_version_) replace_placeholders();
+    if (permission == HolderPermission::kOwnCopies) check_only_objects_are_left();
+    if (has_recorded_version_ && permission == HolderPermission::kWholeSite) {
       for (const HeldPartition& held : request_.partitions() | std::views::reverse) {
         if (held.description().added_version() <= recorded_version_) add_removed_partition(held, nullptr);
       }
@@ -105,9 +106,11 @@ class ImportPlanner {
     if (has_recorded_version_ && std::cmp_less_equal(request_.acknowledged_version(), request_.versions_size())) {
       for (const ObjectId object_id : request_.unlisted_object_ids()) abort_object(object_id);
     }
-    add_partition_changes();
-    add_keys();
-    add_schema();
+    if (permission == HolderPermission::kWholeSite) {
+      add_partition_changes();
+      add_keys();
+      add_schema();
+    }
     const auto holder = site_.holders.find(context_.holder);
     if (change_.ByteSizeLong() == 0 && holder != site_.holders.end() && !holder->second.needs_import) {
       return std::move(entry_);
@@ -121,6 +124,18 @@ class ImportPlanner {
   }
 
  private:
+  // Follows replace_placeholders().
+  void check_only_objects_are_left() const {
+    const auto holder = site_.holders.find(context_.holder);
+    const bool had_manifest =
+        holder != site_.holders.end() && (holder->second.needs_import || holder->second.imported_version.version() > 0);
+    if (had_manifest && partitions_.size() == site_.partitions.size() && entry_.job_changes().empty()) return;
+    throw Error(ErrorCode::kPermissionDenied,
+                "holder={} may not import the partitions of site={}; start that site first, or list it in the holder's "
+                "replica_of key in the coordinators' configuration",
+                context_.holder, context_.site);
+  }
+
   PartitionState& add_partition(const HeldPartition& held) {
     PartitionState& partition = partitions_.emplace_back(held.description());
     partition.description.set_number(static_cast<PartitionNumber>(partitions_.size()));
@@ -305,14 +320,15 @@ class ImportPlanner {
 }  // namespace
 
 proto::CatalogEntry plan_holder_import(const CatalogState& state, const RequestContext& context,
-                                       const proto::HolderImport& request) {
+                                       const proto::HolderImport& request, HolderPermission permission) {
   validate_request(request);
-  return ImportPlanner(state, context, request).plan_entry();
+  return ImportPlanner(state, context, request).plan_entry(permission);
 }
 
 proto::HolderImportReply commit_holder_import(CatalogLeader& catalog, const RequestContext& context,
-                                              const proto::HolderImport& request) {
-  catalog.commit_entry([&](const CatalogState& state) { return plan_holder_import(state, context, request); });
+                                              const proto::HolderImport& request, HolderPermission permission) {
+  catalog.commit_entry(
+      [&](const CatalogState& state) { return plan_holder_import(state, context, request, permission); });
   std::set<ObjectId> undecided_ids(std::from_range, request.unlisted_object_ids());
   for (const HeldPartition& held : request.partitions()) {
     if (held.has_object_id()) undecided_ids.insert(held.object_id());

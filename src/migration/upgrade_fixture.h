@@ -88,10 +88,12 @@ struct UpgradeFixture {
   }
 
   // Does what a site's daemon does when it starts. Returns the message of the first failure, or an empty string.
-  std::string start_holder(FileSystem& disk, const std::string& holder) {
+  std::string start_holder(FileSystem& disk, const std::string& holder,
+                           HolderPermission permission = HolderPermission::kWholeSite) {
     const auto send_import = [&](const std::string& dataset, const std::string& site, const auto& request) {
       on_request();
-      const proto::HolderImportReply reply = commit_holder_import(*leader, {dataset, site, holder}, request);
+      const proto::HolderImportReply reply =
+          commit_holder_import(*leader, {dataset, site, holder}, request, permission);
       on_request();
       return reply;
     };

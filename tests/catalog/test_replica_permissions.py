@@ -1,5 +1,9 @@
 """A replica whose node has neither replica_of nor the API token follows its site, and cannot change it."""
 
+import http.client
+import ssl
+from contextlib import closing
+
 import numpy as np
 import pytest
 from fleet import make_rows
@@ -62,3 +66,23 @@ def test_export_names_the_missing_permission(deployment, tmp_path):
     config_path = deployment.get_host_directory("b") / "cluster.toml"
     with pytest.raises(coreset.CoresetError, match="replica_of"):
         coreset.export_labels(job_id, tmp_path / "labels.parquet", site="b", replica_of="a", config_path=config_path)
+
+
+def test_replica_cannot_import_its_site(deployment):
+    deployment.ingest_rows("a", make_rows(10), partition="day")
+    deployment.ingest_with_token("b", 10, partition="day", replica_of="a")
+    credentials = deployment.directory / "credentials"
+    context = ssl.create_default_context(cafile=credentials / "ca.crt")
+    context.check_hostname = False
+    context.load_cert_chain(credentials / "nodes/b.pem")
+
+    def send_empty_request(route):
+        with closing(http.client.HTTPConnection(deployment.get_address("main"))) as connection:
+            connection.connect()
+            # The server requests a certificate only from a client that sends the nodes' server name.
+            connection.sock = context.wrap_socket(connection.sock, server_hostname="node.invalid")
+            connection.request("POST", f"/v1/datasets/default/sites/a/holders/b/{route}", b"")
+            return connection.getresponse().status
+
+    assert send_empty_request("catalog") == 200
+    assert send_empty_request("import") == 403

@@ -29,8 +29,7 @@ bool is_recorded_holder(const Call& call) {
 
 // An assigned holder may stand in for a site only while an operation asks for that site's ingest.
 bool is_substitute_ingest(const Call& call, const proto::CatalogRequest& request) {
-  return !call.context.caller.can_hold_site(get_site(call)) && request.command().drops().empty() &&
-         !request.command().is_purge() && !request.listing().is_accepted() &&
+  return request.command().drops().empty() && !request.command().is_purge() && !request.listing().is_accepted() &&
          can_hold_site(call, call.get_dataset(), get_site(call)) &&
          call.get_term().get_operations().is_ingest_running(call.get_dataset(), get_site(call));
 }
@@ -48,6 +47,16 @@ void check_holder_region(const Call& call) {
   const std::string& region = sites.at(get_site(call))->name;
   check_argument(holder.region == region, "holder={} is in region={}, expected {}, the region of site={}", holder.name,
                  holder.region, region, get_site(call));
+}
+
+// Decides for every route that changes the catalog. Throws kPermissionDenied if the caller may change nothing.
+HolderPermission authorize_holder(const Call& call) {
+  const Caller& caller = call.context.caller;
+  // A recorded holder must be able to erase purged rows, even if it has since lost its permission.
+  if (!caller.is_operator && !caller.can_hold_site(get_site(call)) && is_recorded_holder(call))
+    return HolderPermission::kOwnCopies;
+  check_write_permission(call);
+  return HolderPermission::kWholeSite;
 }
 
 void validate_command(const proto::Command& command) {
@@ -78,14 +87,13 @@ Json encode_version(const SiteState& site, std::uint64_t number, std::size_t pin
 }  // namespace
 
 HttpResponse handle_catalog_request(const Call& call) {
-  // A recorded holder must be able to erase purged rows, even if it has since lost its permission or its site's region.
-  const bool is_recorded = is_recorded_holder(call);
-  if (!is_recorded) check_write_permission(call);
+  const HolderPermission permission = authorize_holder(call);
   const auto request = parse_message<proto::CatalogRequest>(call.request.body);
   const bool is_write = request.has_command() || request.is_waiting() || request.listing().is_accepted();
-  if (is_write && !is_substitute_ingest(call, request)) check_write_permission(call);
-  // A drop needs no disk.
-  if (!is_recorded && request.has_listing()) check_holder_region(call);
+  if (is_write && permission == HolderPermission::kOwnCopies && !is_substitute_ingest(call, request))
+    check_write_permission(call);
+  // A drop needs no disk, and a recorded holder may have lost its site's region.
+  if (!is_recorded_holder(call) && request.has_listing()) check_holder_region(call);
   validate_command(request.command());
   return make_response("application/x-protobuf",
                        call.get_term()
@@ -95,15 +103,14 @@ HttpResponse handle_catalog_request(const Call& call) {
 }
 
 HttpResponse handle_holder_import(const Call& call) {
-  if (!is_recorded_holder(call)) {
-    check_write_permission(call);
-    check_holder_region(call);
-  }
+  const HolderPermission permission = authorize_holder(call);
+  if (!is_recorded_holder(call)) check_holder_region(call);
   const auto request = parse_message<proto::HolderImport>(call.request.body);
   for (const auto& held : request.partitions()) validate_name("partition", held.description().name());
   const RequestContext context{call.get_dataset(), get_site(call), get_holder(call)};
-  return make_response("application/x-protobuf",
-                       commit_holder_import(call.get_term().get_catalog(), context, request).SerializeAsString());
+  return make_response(
+      "application/x-protobuf",
+      commit_holder_import(call.get_term().get_catalog(), context, request, permission).SerializeAsString());
 }
 
 HttpResponse list_holder_datasets(const Call& call) {
@@ -117,7 +124,7 @@ HttpResponse list_holder_datasets(const Call& call) {
 }
 
 HttpResponse list_site_versions(const Call& call) {
-  if (!is_recorded_holder(call)) check_write_permission(call);
+  authorize_holder(call);
   auto state = call.read_catalog();
   const SiteState* found = state->find_site(call.get_dataset(), get_site(call));
   // The listing takes quadratic time, so it must not hold the lock.
