@@ -7,6 +7,8 @@
 #include <optional>
 #include <vector>
 
+#include "base/input_text.h"
+
 namespace coreset {
 namespace {
 
@@ -64,8 +66,8 @@ class LiteralParser {
 
   void check_syntax(bool condition, std::string_view expected) const {
     if (condition) return;
-    throw Error(ErrorCode::kInvalidArgument, "cannot read {}: malformed .npy header at {:?}, expected {}",
-                path_.string(), text_.substr(0, 20), expected);
+    throw Error(ErrorCode::kInvalidArgument, "cannot read {}: malformed .npy header at {}, expected {}", path_.string(),
+                quote_input(text_), expected);
   }
 
  private:
@@ -79,8 +81,8 @@ class LiteralParser {
 std::string read_header_text(const InputFile& file, const std::string& name, std::uint64_t& data_offset_bytes) {
   const auto prefix = file.read_value<std::array<char, 8>>(0);
   check_argument(std::string_view(prefix.data(), 6) == "\x93NUMPY",
-                 "cannot read {}: the file starts with {:?}, expected the .npy signature; write it with numpy.save",
-                 name, std::string_view(prefix.data(), 6));
+                 "cannot read {}: the file starts with {}, expected the .npy signature; write it with numpy.save", name,
+                 quote_input({prefix.data(), 6}));
   const int version = static_cast<unsigned char>(prefix[6]);
   check_argument(version >= 1 && version <= 3, "cannot read {}: .npy version={}, expected 1 to 3", name, version);
   const std::uint64_t size = version == 1 ? file.read_value<std::uint16_t>(8) : file.read_value<std::uint32_t>(8);

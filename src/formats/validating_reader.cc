@@ -5,6 +5,8 @@
 #include <limits>
 #include <numeric>
 
+#include "base/input_text.h"
+
 namespace coreset {
 namespace {
 
@@ -91,7 +93,7 @@ void ValidatingReader::store_weight(RowBatch& batch, std::size_t batch_row_index
   batch.weights[batch_row_index] = weight;
   if (weight >= std::numeric_limits<float>::min() && weight <= std::numeric_limits<float>::max()) return;
   reject_row(batch_row_index, fmt::format("weight column {:?} is {}, expected a positive value from 1.2e-38 to 3.4e38",
-                                          options_.weight_column, weight));
+                                          options_.weight_column, quote_input(fmt::to_string(weight))));
 }
 
 void ValidatingReader::reject_row(std::size_t batch_row_index, std::string_view reason) {

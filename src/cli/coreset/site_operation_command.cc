@@ -3,6 +3,7 @@
 
 #include <memory>
 
+#include "base/input_text.h"
 #include "base/parallel.h"
 #include "base/partition_digest.h"
 #include "cli/coreset/commands.h"
@@ -74,6 +75,7 @@ void run_ingest(const ClusterConfig& config, const NodeConfig& site, const proto
 }
 
 proto::SiteStatus run_site_operation(const std::filesystem::path& config_path, const std::string& site_name) {
+  withhold_input_text();
   try {
     proto::SiteOperation operation;
     check_argument(operation.ParseFromFileDescriptor(STDIN_FILENO), "standard input is no SiteOperation");

@@ -11,6 +11,7 @@
 #include <tuple>
 
 #include "base/free_memory.h"
+#include "base/input_text.h"
 #include "base/memory_limit.h"
 #include "base/parallel.h"
 #include "cli/coreset/interrupt.h"
@@ -195,6 +196,7 @@ int main(int argument_count, char** arguments) {
     add_role_command(app, NodeRole::kRelay, "Serve one region to the coordinators", options);
     add_role_command(app, NodeRole::kCoordinator, "Run jobs and serve the API", options);
     CLI11_PARSE(app, argument_count, arguments);
+    coreset::withhold_input_text();
     coreset::run_node(options);
     coreset::exit_process(0);
   } catch (const std::exception& error) {

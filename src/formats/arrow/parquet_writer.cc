@@ -15,6 +15,7 @@
 #include <numeric>
 
 #include "base/error.h"
+#include "base/input_text.h"
 #include "base/object_uri.h"
 #include "formats/arrow/s3_output_object.h"
 #include "formats/output_file.h"
@@ -230,7 +231,8 @@ void AssignmentWriter::append_rows(const AssignedRows& rows) {
     for (std::size_t row = 0; row < rows.ids.size(); ++row) {
       const std::string_view id = rows.ids[row];
       const std::from_chars_result result = std::from_chars(id.begin(), id.end(), integers[row]);
-      check_argument(result.ptr == id.end() && result.ec == std::errc{}, "cannot write id={:?}: expected an int64", id);
+      if (result.ptr != id.end() || result.ec != std::errc{})
+        throw Error(ErrorCode::kInvalidArgument, "cannot write id={}: expected an int64", quote_input(id));
     }
   }
   const auto repeat_value = [&](const arrow::Scalar& value) {

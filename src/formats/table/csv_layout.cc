@@ -15,6 +15,7 @@
 #include <span>
 
 #include "base/error.h"
+#include "base/input_text.h"
 
 namespace coreset {
 namespace {
@@ -119,7 +120,7 @@ ColumnDescription describe_column(std::span<const Row> rows, std::size_t index, 
   const auto text = std::ranges::find_if(fields, is_text);
   if (text != fields.end() && std::ranges::none_of(fields, is_number) && !is_formatted_number(*text)) {
     column.kind = ColumnKind::kOther;
-    column.content = fmt::format("text such as {:?}", (*text).substr(0, 40));
+    column.content = fmt::format("text such as {}", quote_input(*text));
   }
   return column;
 }
@@ -140,9 +141,9 @@ void check_header_is_first(const std::vector<Row>& rows, std::size_t column_coun
   const auto names = std::span(rows.front()).first(column_count);
   if (rows.size() == 1 || std::ranges::none_of(names.subspan(1), &std::string_view::empty)) return;
   check_argument(std::ranges::any_of(rows[1], is_number),
-                 "cannot read {}: the first line, which starts with {:?}, has empty names, and the next has no number; "
+                 "cannot read {}: the first line, which starts with {}, has empty names, and the next has no number; "
                  "the file must start with one line of column names, not a title or a second header",
-                 path.string(), names.front().substr(0, 40));
+                 path.string(), quote_input(names.front()));
 }
 
 }  // namespace
@@ -195,9 +196,9 @@ CsvLayout infer_csv_layout(const std::vector<Row>& rows, const ReaderOptions& op
   const std::optional<bool> has_header = options.has_header ? options.has_header : detect_header(rows, options);
   if (!has_header) {
     throw Error(ErrorCode::kInvalidArgument,
-                "cannot read {}: line 1, which starts with {:?}, could be column names or data; pass --header or "
+                "cannot read {}: line 1, which starts with {}, could be column names or data; pass --header or "
                 "--no-header",
-                path.string(), fmt::join(rows.front() | std::views::take(4), ", "));
+                path.string(), quote_input(fmt::to_string(fmt::join(rows.front() | std::views::take(4), ", "))));
   }
   CsvLayout layout{.has_header = *has_header, .is_header_recognizable = is_header_recognizable(rows)};
   std::size_t column_count = rows.front().size();

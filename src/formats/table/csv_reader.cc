@@ -5,6 +5,7 @@
 #include <deque>
 #include <ranges>
 
+#include "base/input_text.h"
 #include "formats/table/csv_layout.h"
 #include "formats/table/table_reader.h"
 
@@ -90,8 +91,8 @@ class CsvReader final : public TableReader {
         !parse_decimal_comma_number(trim_field(first.get_source())))
       return;
     refuse_file(
-        "line {} is {:?}, which could be one number or two; pass --delimiter ';' if it is one, or --delimiter ','",
-        first.line_number, first.get_source().substr(0, 40));
+        "line {} is {}, which could be one number or two; pass --delimiter ';' if it is one, or --delimiter ','",
+        first.line_number, quote_input(first.get_source()));
   }
 
   [[nodiscard]] std::optional<double> parse_value(std::string_view field) const {
@@ -106,9 +107,9 @@ class CsvReader final : public TableReader {
         std::ranges::any_of(names | std::views::chunk_by(std::equal_to()), is_single))
       return;
     refuse_file(
-        "the first line repeats every feature's name, such as {:?}, so the next may be a second header; write one line "
+        "the first line repeats every feature's name, such as {}, so the next may be a second header; write one line "
         "of distinct names, or list every feature in --feature-columns if the next line is a row",
-        names.front().substr(0, 40));
+        quote_input(names.front()));
   }
 
   // Appending to a file, or concatenating files, repeats the header.
@@ -203,9 +204,9 @@ class CsvReader final : public TableReader {
       if (forms.grouped_field.empty() || forms.has_long_integer) continue;
       if (!forms.has_short_integer && tokenizer_.get_delimiter() != ';') continue;
       refuse_file(
-          "column {:?} has the value {:?}, whose point may separate thousands, since three digits follow every point "
+          "column {:?} has the value {}, whose point may separate thousands, since three digits follow every point "
           "in the file; export it without number formatting, or pass --decimal-point if it is a fraction",
-          column.name, forms.grouped_field);
+          column.name, quote_input(forms.grouped_field));
     }
   }
 
@@ -277,11 +278,11 @@ class CsvReader final : public TableReader {
     // Skipping such rows would leave out exactly the large, the fractional or the negative values.
     if (is_formatted_number(field)) {
       refuse_file(
-          "{}: {} has the value {:?}, expected a plain number such as {}; export it without number formatting{}",
-          describe_row(row), column, field.substr(0, 40), get_options().has_decimal_comma ? "-1250,5" : "-1250.5",
+          "{}: {} has the value {}, expected a plain number such as {}; export it without number formatting{}",
+          describe_row(row), column, quote_input(field), get_options().has_decimal_comma ? "-1250,5" : "-1250.5",
           parse_decimal_comma_number(field) ? ", or pass --decimal-comma if that is its decimal separator" : "");
     }
-    reject_row(row, fmt::format("{} is {:?}, expected a number", column, field.substr(0, 40)));
+    reject_row(row, fmt::format("{} is {}, expected a number", column, quote_input(field)));
   }
 
   CsvTokenizer tokenizer_;

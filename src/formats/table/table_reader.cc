@@ -8,6 +8,7 @@
 #include <map>
 #include <ranges>
 
+#include "base/input_text.h"
 #include "formats/table/csv_layout.h"
 
 namespace coreset {
@@ -105,8 +106,8 @@ void TableReader::check_id_encoding(std::size_t batch_row_index, std::string_vie
   namespace utf = boost::nowide::utf;
   for (const char* position = id.begin(); position != id.end();) {
     if (utf::is_valid_codepoint(utf::utf_traits<char>::decode(position, id.end()))) continue;
-    refuse_file("{}: id={:?} is not UTF-8; save the file in that encoding", describe_row(batch_row_index),
-                id.substr(0, 40));
+    refuse_file("{}: id={} is not UTF-8; save the file in that encoding", describe_row(batch_row_index),
+                quote_input(id));
   }
 }
 
