@@ -69,6 +69,8 @@ def pytest_runtest_protocol(item):
 @pytest.hookimpl(wrapper=True)
 def pytest_runtest_makereport(item):
     report = yield
+    if report.skipped and not hasattr(report, "wasxfail") and item.config.getoption("forbid_skips"):
+        report.outcome, report.longrepr = "failed", f"skipped under --forbid-skips: {report.longrepr}"
     if report.failed:
         with suppress(OSError):
             paths = sorted(filter(is_log, item.config._tmp_path_factory.getbasetemp().rglob("*log*")))
@@ -91,6 +93,10 @@ class FailurePrinter:
                 terminal.write_sep("-", title)
                 terminal.write_line(text)
             terminal.flush()
+
+
+def pytest_addoption(parser):
+    parser.addoption("--forbid-skips", action="store_true", help="fail each case that lacks a package or a capability")
 
 
 def pytest_configure(config):

@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import subprocess
 from collections.abc import Iterator, Mapping
 from contextlib import contextmanager
@@ -9,13 +10,18 @@ from pathlib import Path
 from typing import Any
 
 BINARY_DIRECTORY = Path(os.environ.get("CORESET_BINARY_DIRECTORY", Path(__file__).parents[2] / "build" / "bin"))
+LOG_LINE_PATTERN = re.compile(r"\[\d{4}-\d\d-\d\d ")
 
 
 class CommandError(Exception):
-    """The program exited with a nonzero status."""
+    """The program exited with a nonzero status.
+
+    The message has the program's error first, and then its log lines, which depend on timing.
+    """
 
     def __init__(self, process: subprocess.CompletedProcess[str]) -> None:
-        super().__init__(f"`{' '.join(process.args)}` exited with status {process.returncode}:\n{process.stderr}")
+        lines = sorted(process.stderr.splitlines(), key=lambda line: LOG_LINE_PATTERN.match(line) is not None)
+        super().__init__("\n".join([f"`{' '.join(process.args)}` exited with status {process.returncode}:", *lines]))
         self.exit_status = process.returncode
         self.stderr = process.stderr
 

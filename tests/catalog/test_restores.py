@@ -1,7 +1,7 @@
 """A restored, damaged or empty job store loses no acknowledged command, and needs no step on a site."""
 
 import os
-import time
+import re
 from contextlib import ExitStack
 
 import pytest
@@ -201,7 +201,12 @@ def test_job_includes_the_replica_of_a_site_that_the_backup_and_the_configuratio
 
 @pytest.mark.parametrize("is_retired", [False, True], ids=["excluded", "retired"])
 def test_job_does_not_wait_for_the_silent_node_of_an_excluded_or_retired_site(site, is_retired):
-    fleet, progress_timeout_seconds = site.fleet, 10
+    fleet = site.fleet
+    # No call to the silent node times out, so a job that waited for one would never end.
+    with fleet.stop_nodes():
+        config, count = re.subn(r"(progress_timeout_seconds) = .*", r"\1 = 3600", fleet.config_path.read_text())
+        assert count == 1
+        fleet.config_path.write_text(config)
     fleet.ingest_everywhere(100)
     if is_retired:
         fleet.client.retire_site(A)
@@ -209,9 +214,7 @@ def test_job_does_not_wait_for_the_silent_node_of_an_excluded_or_retired_site(si
     site.restore_job_store()
     fleet.client.list_jobs()
     fleet.set_node_state(A, "stalled")
-    start_time = time.monotonic()
     assert fleet.run_job(excluded_sites=[] if is_retired else [A])["point_count"] == 200
-    assert time.monotonic() - start_time < progress_timeout_seconds / 2
 
 
 def test_job_waits_for_a_site_without_an_ingest_also_after_site_accept(site):

@@ -21,7 +21,8 @@ from harness.product import CommandError, run_command
 from history.postgresql import PostgresqlServer
 from polling import wait_until
 
-# docs/operations.md promises that a node uses a copied file within this time.
+# docs/operations.md promises that a node uses a copied file within this time. A node checks its files when it uses
+# them, so the wait suffices under any load.
 RELOAD_SECONDS = 1
 
 
@@ -170,26 +171,35 @@ def test_leader_stays_if_the_standby_cannot_serve_either(replicated_deployment: 
 def test_leader_resigns_when_its_certificate_expires(replicated_deployment: Deployment) -> None:
     deployment = replicated_deployment
     path = deployment.get_host_directory("main") / "credentials/nodes/main.pem"
-    expiry_time = int(time.time()) + 6
-    certificate = subprocess.check_output(
-        [
-            "openssl",
-            "x509",
-            "-in",
-            path,
-            "-CA",
-            "ca.crt",
-            "-CAkey",
-            "ca.key",
-            "-not_after",
-            time.strftime("%Y%m%d%H%M%SZ", time.gmtime(expiry_time)),
-        ],
-        cwd=deployment.directory / "credentials",
-    )
-    path.write_bytes(certificate + path.read_bytes())
+    contents = path.read_bytes()
+
+    def install_certificate(expiry_time: int) -> None:
+        not_after = time.strftime("%Y%m%d%H%M%SZ", time.gmtime(expiry_time))
+        command = ["openssl", "x509", "-in", path, "-CA", "ca.crt", "-CAkey", "ca.key", "-not_after", not_after]
+        command += ["-not_before", "20200101000000Z"]
+        certificate = subprocess.check_output(command, cwd=deployment.directory / "credentials")
+        path.with_suffix(".new").write_bytes(certificate + contents)
+        path.with_suffix(".new").chmod(0o600)
+        path.with_suffix(".new").rename(path)
+
+    install_certificate(expiry_time := int(time.time()) + 3600)
     expected_sample = f"coreset_certificate_expiry_timestamp_seconds {expiry_time}\n"
     wait_until(lambda: expected_sample in deployment.send_request("/metrics", "read_token")[1])
-    wait_until(lambda: deployment.send_request("/v1/ready", None, "standby")[0] == 200)
+    assert deployment.send_request("/v1/ready")[0] == 200
+
+    def is_standby_ready() -> bool:
+        return deployment.send_request("/v1/ready", None, "standby")[0] == 200
+
+    def count_rejections() -> int:
+        return (deployment.get_host_directory("main") / "log").read_text().count("keeping the previous TLS")
+
+    # A node rejects a certificate that expires before it is loaded, so the next one lives longer.
+    lifetime_seconds = 0
+    while not is_standby_ready():
+        rejection_count = count_rejections()
+        install_certificate(int(time.time()) + lifetime_seconds)
+        wait_until(lambda count=rejection_count: is_standby_ready() or count_rejections() > count)
+        lifetime_seconds += 4
     assert run_job(deployment.create_client())["state"] == "done"
 
 

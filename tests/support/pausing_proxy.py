@@ -9,10 +9,12 @@ from contextlib import contextmanager, suppress
 
 
 @contextmanager
-def run_pausing_proxy(target_address: str, wait_before_forwarding: Callable[[bool], object]) -> Iterator[str]:
+def run_pausing_proxy(
+    target_address: str, wait_before_forwarding: Callable[[bool], object], max_chunk_bytes: int = 65536
+) -> Iterator[str]:
     """Yields the proxy's address.
 
-    Calls `wait_before_forwarding(is_request)` before it forwards any bytes. If that raises
+    Calls `wait_before_forwarding(is_request)` before it forwards each chunk. If that raises
     ConnectionError, it closes the connection instead.
     """
     host, port = target_address.rsplit(":", 1)
@@ -26,7 +28,7 @@ def run_pausing_proxy(target_address: str, wait_before_forwarding: Callable[[boo
                 while True:
                     is_request = poller.poll()[0][0] == self.request.fileno()
                     source, destination = (self.request, target) if is_request else (target, self.request)
-                    if not (chunk := source.recv(65536)):
+                    if not (chunk := source.recv(max_chunk_bytes)):
                         return
                     wait_before_forwarding(is_request)
                     destination.sendall(chunk)

@@ -82,6 +82,12 @@ def test_garbage_of_one_case_does_not_fail_the_next(tmp_path):
     assert process.returncode == 0, process.stdout
 
 
+def test_forbid_skips_fails_a_skipped_case_but_not_an_expected_failure(tmp_path):
+    source = "import pytest\ndef test_skips(): pytest.skip()\n@pytest.mark.xfail\ndef test_fails(): assert False\n"
+    assert "1 skipped, 1 xfailed" in run_cases(tmp_path, source).stdout
+    assert "1 failed, 1 xfailed" in run_cases(tmp_path, source, "--forbid-skips").stdout
+
+
 def test_launcher_returns_the_exit_status_and_ends_a_program_that_hangs():
     def run_program(timeout_seconds, *command):
         launcher = [sys.executable, TEST_DIRECTORY / "process_stacks.py", str(timeout_seconds)]
