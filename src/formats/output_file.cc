@@ -16,6 +16,7 @@
 
 #include "base/error.h"
 #include "base/file_descriptor.h"
+#include "base/hash.h"
 
 namespace coreset {
 namespace {
@@ -97,14 +98,40 @@ void OutputFile::append_bytes(std::string_view bytes) {
   check_success(bytes.empty() || std::fwrite(bytes.data(), bytes.size(), 1, stream_) == 1);
 }
 
-void OutputFile::commit(Durability durability, const std::function<void()>& check_before_rename) {
+// Gives the temporary file a name by which later commits find it, and removes those of earlier commits, whose renames
+// then fail. Of two commits, at least one sees the other's file or its result. No lock could do that, since a frozen
+// host would keep it.
+void OutputFile::fence_other_commits() {
+  const fs::path directory = target_path_.parent_path();
+  const std::string prefix = fmt::format(".coreset-{:016x}", compute_checksum(target_path_.filename().native()));
+  const fs::path own_path = directory / (prefix + temporary_path_.filename().native());
+  check_success(std::rename(temporary_path_.c_str(), own_path.c_str()) == 0);
+  temporary_path_ = own_path;
+  std::error_code error;
+  for (fs::directory_iterator entry(directory, fs::directory_options::skip_permission_denied, error);
+       !error && entry != fs::directory_iterator(); entry.increment(error)) {
+    if (entry->path() == own_path || !entry->path().filename().native().starts_with(prefix)) continue;
+    check_success(::unlink(entry->path().c_str()) == 0 || errno == ENOENT);
+  }
+  check_error_number(error.value(), "list", directory);
+}
+
+void OutputFile::commit(Durability durability, const std::function<bool()>& should_replace) {
   if (durability == Durability::kSynced && !temporary_path_.empty()) {
     check_success(std::fflush(stream_) == 0 && ::fsync(::fileno(stream_)) == 0);
   }
   check_success(std::fclose(std::exchange(stream_, nullptr)) == 0);
   if (temporary_path_.empty()) return;
-  if (check_before_rename) check_before_rename();
-  check_success(std::rename(temporary_path_.c_str(), target_path_.c_str()) == 0);
+  if (should_replace) {
+    fence_other_commits();
+    if (!should_replace()) return;
+  }
+  const bool is_renamed = std::rename(temporary_path_.c_str(), target_path_.c_str()) == 0;
+  if (!is_renamed && errno == ENOENT && should_replace) {
+    throw Error(ErrorCode::kUnavailable, "cannot write {}: another command wrote it at the same time; repeat this one",
+                path_.string());
+  }
+  check_success(is_renamed);
   temporary_path_.clear();
   if (durability == Durability::kUnsynced) return;
   const FileDescriptor directory(::open(target_path_.parent_path().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));

@@ -30,11 +30,14 @@ class OutputFile {
   OutputFile& operator=(const OutputFile&) = delete;
 
   void append_bytes(std::string_view bytes);
-  // Calls `check_before_rename`, if set, after the slow steps. If it throws, `path` is unchanged.
-  void commit(Durability durability = Durability::kSynced, const std::function<void()>& check_before_rename = {});
+  // Calls `should_replace`, if set, after the slow steps. `path` is unchanged unless it returns true. That call and the
+  // rename are atomic among all commits with `should_replace`, however long a process pauses between them: a commit
+  // that another has overtaken throws kUnavailable.
+  void commit(Durability durability = Durability::kSynced, const std::function<bool()>& should_replace = {});
 
  private:
   void discard_file();
+  void fence_other_commits();
   void check_success(bool has_succeeded) const;
 
   std::filesystem::path path_;

@@ -1,14 +1,13 @@
 #include "job_store/operation_table.h"
 
+#include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
-#include "base/runtime.h"
 #include "job_store/stored_value.h"
 
 namespace coreset {
 namespace {
 
-constexpr Milliseconds kRetention = std::chrono::days(30);
 constexpr std::string_view kSelectOperations = "SELECT operation_id, checksum, value FROM operations";
 
 std::vector<proto::OperationRecord> parse_operations(const std::vector<SqlRow>& rows) {
@@ -32,50 +31,49 @@ void OperationTable::create_table(Transaction& transaction) {
   transaction.execute("CREATE INDEX operation_finish_times ON operations (finish_unix_ms)");
 }
 
-void OperationTable::insert_operation(const proto::OperationRecord& record) {
+// Since version 9, the column idempotency_key is null, and finish_unix_ms has the time of the submission. It is 0 for
+// an operation that was running at the upgrade, until its first update.
+void OperationTable::insert_record(const proto::OperationRecord& record, std::int64_t expiry_unix_ms) {
   const std::string value = record.SerializeAsString();
   database_.run_write_transaction([&](Transaction& transaction) {
     transaction.execute_deferred("DELETE FROM operations WHERE finish_unix_ms > 0 AND finish_unix_ms < $1",
-                                 {record.submit_unix_ms() - kRetention.count()});
-    transaction.execute_deferred("UPDATE operations SET idempotency_key = NULL WHERE idempotency_key = $1",
-                                 {record.idempotency_key()});
+                                 {expiry_unix_ms});
     transaction.execute_deferred(
-        "INSERT INTO operations VALUES ($1, (SELECT COALESCE(MAX(sequence), 0) + 1 FROM operations), NULLIF($2, ''), "
-        "0, "
-        "$3, $4)",
-        {record.operation_id(), record.idempotency_key(), compute_sql_checksum(value), SqlBytes{value}});
+        "INSERT INTO operations VALUES ($1, (SELECT COALESCE(MAX(sequence), 0) + 1 FROM operations), NULL, $2, $3, $4)",
+        {record.operation_id(), record.submit_unix_ms(), compute_sql_checksum(value), SqlBytes{value}});
   });
 }
 
-void OperationTable::update_operation(const proto::OperationRecord& record) {
+void OperationTable::update_record(const proto::OperationRecord& record) {
   const std::string value = record.SerializeAsString();
   const auto update_row = [&](Transaction& transaction) {
     transaction.execute_deferred(
         "UPDATE operations SET finish_unix_ms = $2, checksum = $3, value = $4 WHERE operation_id = $1",
-        {record.operation_id(), record.finish_unix_ms(), compute_sql_checksum(value), SqlBytes{value}});
+        {record.operation_id(), record.submit_unix_ms(), compute_sql_checksum(value), SqlBytes{value}});
   };
   database_.run_write_transaction(update_row, Access::kReservedWrite);
 }
 
-proto::OperationRecord OperationTable::get_operation(const std::string& operation_id) {
-  const auto rows =
-      database_.run_durable_query(fmt::format("{} WHERE operation_id = $1", kSelectOperations), {operation_id});
-  if (rows.empty()) throw Error(ErrorCode::kNotFound, "operation_id={} does not exist", operation_id);
-  return parse_stored_message<proto::OperationRecord>(rows[0]);
+std::map<std::string, proto::OperationRecord> OperationTable::find_records(
+    const std::vector<std::string>& operation_ids) {
+  std::map<std::string, proto::OperationRecord> records;
+  if (operation_ids.empty()) return records;
+  SqlParameters parameters;
+  std::vector<std::string> placeholders;
+  for (const std::string& operation_id : operation_ids) {
+    parameters.emplace_back(operation_id);
+    placeholders.push_back(fmt::format("${}", parameters.size()));
+  }
+  const std::string statement =
+      fmt::format("{} WHERE operation_id IN ({})", kSelectOperations, fmt::join(placeholders, ", "));
+  for (proto::OperationRecord& record : parse_operations(database_.run_query(statement, parameters))) {
+    records[record.operation_id()].Swap(&record);
+  }
+  return records;
 }
 
-std::optional<proto::OperationRecord> OperationTable::find_operation_by_key(const std::string& idempotency_key) {
-  return parse_optional_message<proto::OperationRecord>(
-      database_.run_durable_query(fmt::format("{} WHERE idempotency_key = $1", kSelectOperations), {idempotency_key}));
-}
-
-std::vector<proto::OperationRecord> OperationTable::list_running_operations() {
-  return parse_operations(database_.run_durable_query(fmt::format("{} WHERE finish_unix_ms = 0", kSelectOperations)));
-}
-
-std::vector<proto::OperationRecord> OperationTable::list_operations(std::int64_t limit) {
-  return parse_operations(
-      database_.run_durable_query(fmt::format("{} ORDER BY sequence DESC LIMIT $1", kSelectOperations), {limit}));
+std::vector<proto::OperationRecord> OperationTable::list_all_records() {
+  return parse_operations(database_.run_durable_query(fmt::format("{} ORDER BY sequence", kSelectOperations)));
 }
 
 }  // namespace coreset

@@ -1,7 +1,7 @@
 #pragma once
 
 #include <cstdint>
-#include <optional>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -10,8 +10,9 @@
 
 namespace coreset {
 
-// The stored operations, as seen by the leader of one epoch. Every query uses an index. Throws as JobStore does, and
-// kDataLoss for a damaged record, which the lists omit. Thread-safe.
+// What the catalog's log lacks of each operation: its parameters, its feature columns and its sites' error messages.
+// The log alone says whether an operation exists and runs. Throws as JobStore does, and omits damaged records.
+// Thread-safe.
 class OperationTable {
  public:
   explicit OperationTable(FencedDatabase database) : database_(database) {}
@@ -19,16 +20,15 @@ class OperationTable {
   // A step of migrate_schema.
   static void create_table(Transaction& transaction);
 
-  // Takes the idempotency_key from any earlier operation, and deletes those that ended 30 days before this submission.
-  void insert_operation(const proto::OperationRecord& record);
-  void update_operation(const proto::OperationRecord& record);
+  // Also deletes the records that were submitted before `expiry_unix_ms`.
+  void insert_record(const proto::OperationRecord& record, std::int64_t expiry_unix_ms);
+  void update_record(const proto::OperationRecord& record);
 
-  // Throws kNotFound for an unknown one.
-  [[nodiscard]] proto::OperationRecord get_operation(const std::string& operation_id);
-  [[nodiscard]] std::optional<proto::OperationRecord> find_operation_by_key(const std::string& idempotency_key);
-  [[nodiscard]] std::vector<proto::OperationRecord> list_running_operations();
-  // Newest first.
-  [[nodiscard]] std::vector<proto::OperationRecord> list_operations(std::int64_t limit);
+  // By operation_id, without those that the table lacks.
+  [[nodiscard]] std::map<std::string, proto::OperationRecord> find_records(
+      const std::vector<std::string>& operation_ids);
+  // Oldest first.
+  [[nodiscard]] std::vector<proto::OperationRecord> list_all_records();
 
  private:
   FencedDatabase database_;

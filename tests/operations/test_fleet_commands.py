@@ -1,18 +1,15 @@
 """ingest, drop-partition and export-labels with --all-sites."""
 
-import fcntl
 import json
 import os
 import shutil
 import signal
 import subprocess
-from contextlib import contextmanager
-from pathlib import Path
 
 import pyarrow.parquet as pq
 import pytest
 from fleet import Fleet, make_rows, write_table
-from interface_support import REPOSITORY
+from site_operations import hold_writer_lock, list_child_ids, list_site_states, run_site_process
 
 import coreset
 from harness.product import build_command
@@ -29,30 +26,6 @@ def run_everywhere(fleet, *arguments, **options):
 
 def ingest_day(fleet, day, rows, **options):
     return fleet.client.ingest_files(fleet.write_day(day, rows), id_column="shopper", **options)
-
-
-def list_site_states(client, operation):
-    return [site["state"] for site in client.get_operation(operation["operation_id"])["sites"]]
-
-
-def list_child_ids(process_id):
-    def is_child(path):
-        try:
-            return f"\nPPid:\t{process_id}\n" in path.read_text()
-        except OSError:
-            return False
-
-    return [int(path.parent.name) for path in Path("/proc").glob("[0-9]*/status") if is_child(path)]
-
-
-@contextmanager
-def hold_writer_lock(disk):
-    descriptor = os.open(next(disk.rglob("*.header")).parent, os.O_RDONLY)
-    try:
-        fcntl.flock(descriptor, fcntl.LOCK_EX)
-        yield
-    finally:
-        os.close(descriptor)
 
 
 def test_ingest_reports_every_failed_site_and_its_repetition_adds_only_their_rows(fleet, rows):
@@ -247,15 +220,18 @@ def test_repeated_drop_does_not_undo_a_backfill_without_a_new_key(fleet):
     assert fleet.finish_operation(fleet.client.drop_partitions(before=DAY_2, key="second"))["removed_row_count"] == 20
 
 
-def test_drop_survives_a_restart_while_the_log_has_no_quorum(deployment):
+def test_drop_that_is_repeated_after_a_restart_without_a_quorum_takes_effect_once(deployment):
     deployment.ingest_rows("a", make_rows(10), partition=DAY_1)
-    client = deployment.create_client()
     deployment.stop_node("relay")
-    operation = client.drop_partitions(before=DAY_2)
+    with pytest.raises(coreset.UnavailableError):
+        deployment.create_client(retry_seconds=0).drop_partitions(before=DAY_2, idempotency_key="night")
     deployment.stop_node("main")
     deployment.restart_nodes("relay", "main")
+    client = deployment.create_client()
+    operation = client.drop_partitions(before=DAY_2, idempotency_key="night")
     assert client.wait_for_operation(operation["operation_id"], timeout_seconds=120)["removed_row_count"] == 10
     assert [site["row_count"] for site in client.list_partitions()] == [100, 200]
+    assert len(client.list_operations()) == 1
 
 
 @pytest.fixture
@@ -290,12 +266,9 @@ def test_delayed_process_of_an_ended_export_leaves_a_later_export_unchanged(flee
 
     # The first operation's process, as on a host that was frozen since the daemon started it.
     parameters = f'job_id: "{assign_job_id}" output: "{output}"'
-    text = f'operation_id: "{operation["operation_id"]}" kind: OPERATION_KIND_EXPORT parameters {{ {parameters} }}'
-    encode = ["protoc", "--encode=coreset.proto.SiteOperation", "proto/operation.proto"]
-    message = subprocess.check_output(encode, input=text.encode(), cwd=REPOSITORY)
-    status = subprocess.check_output(build_command("site-operation", config=fleet.config_path, site=A), input=message)
+    status = run_site_process(fleet, A, operation, f"kind: OPERATION_KIND_EXPORT parameters {{ {parameters} }}")
     assert path.read_bytes() == expected_bytes
-    assert b"no longer waits for site=" in status
+    assert "no longer waits for site=" in status
     assert not list(path.parent.glob(".*"))
 
 

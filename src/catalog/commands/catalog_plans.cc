@@ -124,6 +124,12 @@ proto::CatalogEntry plan_site_retirement(const CatalogState& state, const std::s
 }
 
 proto::CatalogEntry plan_dataset_deletion(const CatalogState& state, const std::string& dataset, std::int64_t unix_ms) {
+  for (const std::string& operation_id : state.get_operations().get_running_ids()) {
+    if (state.get_operations().find_record(operation_id)->parameters().dataset() != dataset) continue;
+    throw Error(ErrorCode::kConflict,
+                "cannot delete dataset={:?}: operation_id={} is running; wait for it, or cancel it", dataset,
+                operation_id);
+  }
   const DatasetCatalog& catalog = state.get_dataset(dataset);
   proto::CatalogEntry entry;
   if (catalog.copy_settings.ByteSizeLong() == 0 &&

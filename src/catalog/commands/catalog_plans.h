@@ -26,7 +26,8 @@ namespace coreset {
 [[nodiscard]] proto::CatalogEntry plan_site_retirement(const CatalogState& state, const std::string& dataset,
                                                        const std::string& site, bool should_purge,
                                                        std::int64_t unix_ms);
-// Purges every partition of every site, and resets the dataset's columns, series and settings.
+// Purges every partition of every site, and resets the dataset's columns, series and settings. Throws kConflict
+// while an operation of the dataset runs.
 [[nodiscard]] proto::CatalogEntry plan_dataset_deletion(const CatalogState& state, const std::string& dataset,
                                                         std::int64_t unix_ms);
 // The site then has no partition.

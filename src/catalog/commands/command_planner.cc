@@ -3,8 +3,10 @@
 #include <algorithm>
 #include <boost/unordered/unordered_flat_set.hpp>
 #include <cmath>
+#include <optional>
 
 #include "catalog/commands/content_rules.h"
+#include "catalog/commands/operation_plans.h"
 #include "catalog/commands/retry_rules.h"
 #include "catalog/commands/synchronization.h"
 #include "catalog/state/catalog_queries.h"
@@ -23,6 +25,10 @@ void validate_request(const proto::CatalogRequest& request) {
   check_argument(
       command.drops().empty() || (command.puts().empty() && !command.is_replacement() && !command.is_append()),
       "a command has drop_count={} and is an ingest, expected only one of them", command.drops_size());
+  check_argument(
+      command.drop_before().empty() || (!command.operation_id().empty() && command.drops().empty() &&
+                                        command.puts().empty() && !command.is_replacement() && !command.is_append()),
+      "a command has drop_before={:?}, expected an operation's drop without names", command.drop_before());
   check_argument(!command.is_append() || (command.puts_size() <= 1 && !command.is_replacement() && !command.is_purge()),
                  "an append has put_count={}, expected at most 1, and neither --replace nor --purge",
                  command.puts_size());
@@ -59,16 +65,18 @@ void check_site_accepts_command(const CommandInput& input) {
                 "it from the configuration",
                 context.dataset, context.site, name);
   }
-  if (input.command.drops().empty()) {
+  if (!input.is_drop()) {
     if (!input.site.is_retired) return;
     throw Error(ErrorCode::kConflict,
                 "cannot ingest into dataset={:?}: site={} is retired; `coreset site-retire --undo` returns it",
                 context.dataset, context.site);
   }
+  // An operation drops at late sites too, and its names were checked against all sites.
+  if (!input.command.operation_id().empty()) return;
   check_argument(input.site.has_commit(), "site={} has no version of dataset={:?}; nothing was dropped", context.site,
                  context.dataset);
   for (const std::string& name : input.command.drops()) {
-    if (input.site.names.contains(name)) continue;
+    if (input.site.has_had_name(name)) continue;
     throw Error(ErrorCode::kNotFound, "site={} has never had partition={:?} in dataset={:?}; nothing was dropped",
                 context.site, name, context.dataset);
   }
@@ -94,8 +102,8 @@ bool has_same_file_list(const PartitionFiles& left, const PartitionFiles& right)
   });
 }
 
-void bind_copies(const CommandInput& input, const CommandDifference& difference, proto::SiteChange& change) {
-  for (const MatchedPut& put : difference.puts) {
+void bind_copies(const CommandInput& input, const std::vector<MatchedPut>& puts, proto::SiteChange& change) {
+  for (const MatchedPut& put : puts) {
     if (put.effect != PutEffect::kCopy || input.site.objects.contains(put.put->object_id())) continue;
     const proto::CatalogPartition& stored = put.matches.front()->description;
     proto::ObjectBinding& binding = *change.add_objects();
@@ -154,6 +162,7 @@ void touch_names(const CommandInput& input, const CommandDifference& difference,
   } else {
     for (const std::string_view name : names) change.add_touched_names(name);
   }
+  change.set_touched_before(input.command.drop_before());
   if (!input.command.is_purge()) return;
   for (const std::string_view name : names) change.add_purged_names(name);
 }
@@ -161,16 +170,19 @@ void touch_names(const CommandInput& input, const CommandDifference& difference,
 void add_effects(const CommandInput& input, const CommandDifference& difference, proto::SiteChange& change) {
   const SiteState& site = input.site;
   // A purge counts even without effect, so that --if-version tells the commands before it from those after it.
-  if (!difference.is_empty() || input.command.is_purge() || !site.has_commit()) {
+  // A drop gives no site its first version, for which jobs wait.
+  if (!difference.is_empty() || input.command.is_purge() || (!site.has_commit() && !input.is_drop())) {
     change.set_version(site.version + 1);
     change.set_commit_unix_ms(input.context.unix_ms);
   }
-  if (site.store_id == 0) change.set_store_id(compute_checksum(input.command.command_id()));
+  if (site.store_id == 0 && std::max(site.version, change.version()) > 0)
+    change.set_store_id(compute_checksum(input.command.command_id()));
   if (difference.schema.SerializeAsString() != site.schema.SerializeAsString()) {
     *change.mutable_schema() = difference.schema;
   }
   proto::CommandRecord& record = *change.mutable_command();
   record.set_key_checksum(input.key_checksum);
+  record.set_operation_id(input.command.operation_id());
   record.set_base_index(input.command.base_index());
   record.set_fingerprint(compute_fingerprint(input, difference));
   record.set_version(std::max(site.version, change.version()));
@@ -179,40 +191,88 @@ void add_effects(const CommandInput& input, const CommandDifference& difference,
   touch_names(input, difference, change);
 }
 
+// An object's header and index depend on its name, and a backup of the disk may already have them. Returns false if
+// every put has the name that it takes.
+bool try_require_name(const CommandInput& input, const std::vector<MatchedPut>& puts, proto::SiteChange& change) {
+  const auto put = std::ranges::find_if(puts, [](const MatchedPut& other) {
+    return other.effect != PutEffect::kRepetition && other.name != other.put->partition().name();
+  });
+  if (put == puts.end()) return false;
+  change.mutable_command()->set_required_name(put->name);
+  if (!input.site.objects.contains(put->put->object_id())) change.add_objects()->set_object_id(put->put->object_id());
+  return true;
+}
+
+void plan_first_attempt(const CatalogState& state, const CommandInput& input, proto::SiteChange& change) {
+  const CommandDifference difference = compute_difference(input);
+  check_objects_usable(input, difference);
+  change.mutable_command()->set_refusal(describe_supersession(input, difference));
+  if (change.command().refusal().empty()) {
+    if (!difference.is_empty()) check_not_late(input, difference);
+    check_contents(state.get_dataset(input.context.dataset), input, difference);
+    if (try_require_name(input, difference.puts, change)) return;
+    add_effects(input, difference, change);
+  }
+  bind_copies(input, difference.puts, change);
+}
+
+// The operation has committed at this site, but perhaps from another holder, or from a disk that has since been lost.
+void plan_later_attempt(const CommandInput& input, proto::SiteChange& change) {
+  std::vector<MatchedPut> puts = match_puts(input);
+  std::erase_if(puts, [](const MatchedPut& put) { return put.adds_partition(); });
+  if (try_require_name(input, puts, change)) return;
+  proto::CommandRecord& record = *change.mutable_command();
+  record.set_version(input.site.version);
+  for (const MatchedPut& put : puts) {
+    for (const PartitionState* match : put.matches) record.add_repeated_partitions(match->get_number());
+  }
+  bind_copies(input, puts, change);
+}
+
+// Returns the command with the operation's base, and with the names that its bound covers.
+proto::Command resolve_operation_command(const proto::OperationRecord& operation, const SiteState& site,
+                                         proto::Command command) {
+  command.set_base_index(operation.base_index());
+  if (command.drop_before().empty()) return command;
+  std::vector<std::string_view> names;
+  for (const PartitionState* partition : site.list_current_partitions()) {
+    if (has_ordered_name(partition->get_name())) names.emplace_back(partition->get_name());
+  }
+  check_range_is_unambiguous(names, command.drop_before(), {});
+  for (const std::string_view name : names) {
+    if (is_dropped_before(name, command.drop_before())) command.add_drops(name);
+  }
+  return command;
+}
+
 }  // namespace
 
 proto::CatalogEntry plan_command(const CatalogState& state, const RequestContext& context,
                                  const proto::CatalogRequest& request) {
   validate_request(request);
-  const proto::Command& command = request.command();
   const SiteState& site = get_request_site(state, context);
-  if (site.commands.contains(command.command_id())) return {};
+  if (site.commands.contains(request.command().command_id())) return {};
+  std::optional<proto::Command> operation_command;
+  bool has_committed = false;
+  if (const std::string& operation_id = request.command().operation_id(); !operation_id.empty()) {
+    const proto::OperationRecord& operation = check_site_running(state, operation_id, context.dataset, context.site);
+    operation_command = resolve_operation_command(operation, site, request.command());
+    has_committed = !find_operation_site(operation, context.site)->command_id().empty();
+  }
+  const proto::Command& command = operation_command ? *operation_command : request.command();
   const CommandInput input{context, site, command, find_held_partitions(site, request.listing()),
                            command.key().empty() ? 0 : compute_checksum(command.key())};
   check_site_accepts_command(input);
-  const CommandDifference difference = compute_difference(input);
-  check_objects_usable(input, difference);
 
   proto::CatalogEntry entry;
   proto::SiteChange& change = *entry.add_site_changes();
   change.set_dataset(context.dataset);
   change.set_site(context.site);
   change.mutable_command()->set_command_id(command.command_id());
-  change.mutable_command()->set_refusal(describe_supersession(input, difference));
-  if (change.command().refusal().empty()) {
-    if (!difference.is_empty()) check_not_late(input, difference);
-    check_contents(state.get_dataset(context.dataset), input, difference);
-    for (const MatchedPut& put : difference.puts) {
-      if (put.effect == PutEffect::kRepetition || put.name == put.put->partition().name()) continue;
-      // An object's header and index depend on its name, and a backup of the disk may already have them.
-      change.mutable_command()->set_required_name(put.name);
-      if (!site.objects.contains(put.put->object_id())) change.add_objects()->set_object_id(put.put->object_id());
-      return entry;
-    }
-    add_effects(input, difference, change);
+  has_committed ? plan_later_attempt(input, change) : plan_first_attempt(state, input, change);
+  if (!change.objects().empty() && change.command().required_name().empty()) {
+    change.mutable_holder()->set_name(context.holder);
   }
-  bind_copies(input, difference, change);
-  if (!change.objects().empty()) change.mutable_holder()->set_name(context.holder);
   return entry;
 }
 

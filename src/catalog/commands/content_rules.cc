@@ -90,6 +90,37 @@ void check_other_sites_files(const DatasetCatalog& dataset, const CommandInput& 
   }
 }
 
+// Sites that share a file system would each count a file that an operation's paths give to all of them. Without IDs,
+// other files may have equal rows, so the path must be equal too. It also decides the partition's name.
+void check_files_not_shared(const DatasetCatalog& dataset, const CommandInput& input, const MatchedPut& put) {
+  const auto identify_file = [](const proto::PartitionFile& file) {
+    return std::pair(file.path_checksum() != 0 ? file.path_checksum() : compute_checksum(file.name()),
+                     get_stored_checksum(file));
+  };
+  boost::unordered_flat_set<std::pair<std::uint64_t, std::uint64_t>> added_files;
+  for (const proto::PartitionFile& file : put.put->partition().files()) {
+    if (file.id_file_checksum() == 0 && file.row_count() > 0) added_files.insert(identify_file(file));
+  }
+  if (added_files.empty()) return;
+  const std::string_view target = get_append_target(put.name);
+  for (const SiteState& site : dataset.sites | std::views::values) {
+    if (&site == &input.site) continue;
+    std::vector<std::string_view> names = site.list_append_names(target);
+    names.push_back(target);
+    for (const std::string_view name : names) {
+      const PartitionState* partition = site.find_current_partition(name);
+      if (partition == nullptr) continue;
+      for (const proto::PartitionFile& file : partition->description.files()) {
+        if (!added_files.contains(identify_file(file))) continue;
+        throw Error(ErrorCode::kConflict,
+                    "cannot ingest into dataset={:?} at site={}: the file {} is also at site={}, so its rows would "
+                    "count twice; give each site its own files, with {{site}} in the paths",
+                    input.context.dataset, input.context.site, file.name(), site.name);
+      }
+    }
+  }
+}
+
 // Two named partitions may have equal rows from different files. An append's files are identified by their rows alone.
 void check_files_are_new(const CommandInput& input, const CommandDifference& difference) {
   struct StoredFile {
@@ -180,7 +211,9 @@ void check_contents(const DatasetCatalog& dataset, const CommandInput& input, co
   }
   if (!has_addition) return;
   for (const MatchedPut& put : difference.puts) {
-    if (put.effect == PutEffect::kAddition) check_other_sites_files(dataset, input, put);
+    if (put.effect != PutEffect::kAddition) continue;
+    check_other_sites_files(dataset, input, put);
+    if (!input.command.operation_id().empty()) check_files_not_shared(dataset, input, put);
   }
   const std::string_view target = input.command.is_append() ? get_append_target(difference.puts.front().name) : "";
   const bool is_unnamed_append = input.command.is_append() && target.empty();

@@ -42,6 +42,7 @@ struct CommandInput {
   // 0 without a key.
   std::uint64_t key_checksum = 0;
 
+  [[nodiscard]] bool is_drop() const { return !command.drops().empty() || !command.drop_before().empty(); }
   [[nodiscard]] bool has_used_key() const { return site.key_checksums.contains(key_checksum); }
   [[nodiscard]] bool has_new_key() const { return key_checksum != 0 && !has_used_key(); }
   [[nodiscard]] bool is_held(const PartitionState& partition) const {

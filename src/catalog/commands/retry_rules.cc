@@ -16,8 +16,15 @@ const NameState& get_name_state(const SiteState& site, std::string_view name) {
 }
 
 std::string describe_operation(const CommandInput& input) {
-  return fmt::format("cannot {} dataset={:?} at site={}", input.command.drops().empty() ? "ingest into" : "drop from",
+  return fmt::format("cannot {} dataset={:?} at site={}", input.is_drop() ? "drop from" : "ingest into",
                      input.context.dataset, input.context.site);
+}
+
+// Whether a command that started after `base_index` has covered the name.
+bool is_touched(const SiteState& site, std::string_view name, std::uint64_t base_index) {
+  return std::max(get_name_state(site, name).touch_index, site.touch_all_index) > base_index ||
+         std::any_of(site.touched_bounds.upper_bound(base_index), site.touched_bounds.end(),
+                     [&](const auto& entry) { return is_dropped_before(name, entry.second); });
 }
 
 // A put that has a current partition's rows counts with that partition's digest, so that a retry whose rows were
@@ -167,6 +174,8 @@ std::string describe_remedy(const CommandInput& input, const CommandDifference& 
 }  // namespace
 
 std::string compute_fingerprint(const CommandInput& input, const CommandDifference& difference) {
+  // The names that a bound covers change with the site. No other fingerprint's bytes start with a letter.
+  if (!input.command.drop_before().empty()) return compute_digest("before " + input.command.drop_before());
   return compute_fingerprint(input, difference, false);
 }
 
@@ -174,7 +183,7 @@ std::string describe_supersession(const CommandInput& input, const CommandDiffer
   if (input.has_new_key() || !(difference.changes_rows() || (input.has_used_key() && difference.renames_columns))) {
     return {};
   }
-  const bool has_succeeded = input.site.fingerprints.contains(compute_fingerprint(input, difference, false)) ||
+  const bool has_succeeded = input.site.fingerprints.contains(compute_fingerprint(input, difference)) ||
                              input.site.fingerprints.contains(compute_fingerprint(input, difference, true)) ||
                              has_imported_outcome(input, difference);
   if (!has_succeeded && !input.has_used_key()) return {};
@@ -209,14 +218,13 @@ void check_not_late(const CommandInput& input, const CommandDifference& differen
                 describe_operation(input), command.if_version(), site.version);
   }
   for (const std::string_view name : list_changed_names(difference)) {
-    const NameState& state = get_name_state(site, name);
-    if (std::max(state.touch_index, site.touch_all_index) > command.base_index()) {
+    if (is_touched(site, name, command.base_index())) {
       throw Error(ErrorCode::kConflict,
                   "{}: another command named partition={} while this one ran; nothing was changed. Check `coreset "
                   "partitions`, and repeat the command",
                   describe_operation(input), name);
     }
-    const std::uint64_t change_version = std::max(state.change_version, site.touch_all_version);
+    const std::uint64_t change_version = std::max(get_name_state(site, name).change_version, site.touch_all_version);
     if (command.has_if_version() && change_version > command.if_version()) {
       throw Error(ErrorCode::kConflict,
                   "{}: version={} covered partition={} after --if-version {}; nothing was changed. The site has "

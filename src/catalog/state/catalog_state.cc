@@ -23,9 +23,11 @@ void CatalogState::apply_entry(std::uint64_t index, const proto::CatalogEntry& e
   for (const proto::SiteChange& change : entry.site_changes()) {
     SiteState& site = open_site(change.dataset(), change.site());
     apply_site_change(index, change, datasets_.at(change.dataset()), site);
+    if (!change.command().operation_id().empty()) operations_.apply_command(site, change.command());
   }
   for (const proto::DatasetChange& change : entry.dataset_changes()) apply_dataset_change(change);
   for (const proto::JobChange& change : entry.job_changes()) apply_job_change(change);
+  for (const proto::OperationChange& change : entry.operation_changes()) operations_.apply_change(index, change);
 }
 
 const DatasetCatalog& CatalogState::get_dataset(std::string_view dataset) const {

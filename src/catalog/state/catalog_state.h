@@ -9,6 +9,7 @@
 #include <unordered_map>
 #include <vector>
 
+#include "catalog/state/operation_history.h"
 #include "catalog/state/site_state.h"
 
 namespace coreset {
@@ -87,6 +88,7 @@ class CatalogState {
   [[nodiscard]] const JobPin* find_job_by_digest(std::string_view job_digest) const;
   // By compute_digest of the job's ID.
   [[nodiscard]] const std::map<std::string, JobPin, std::less<>>& get_jobs() const { return jobs_; }
+  [[nodiscard]] const OperationHistory& get_operations() const { return operations_; }
   // In the order of their deletions.
   [[nodiscard]] const std::vector<const JobPin*>& get_deleted_jobs() const { return deleted_jobs_; }
 
@@ -102,6 +104,7 @@ class CatalogState {
   std::map<std::string, JobPin, std::less<>> jobs_;
   std::vector<const JobPin*> deleted_jobs_;
   std::set<PartitionRuns> interned_runs_;
+  OperationHistory operations_;
 };
 
 }  // namespace coreset

@@ -18,6 +18,16 @@ inline std::string_view get_append_target(std::string_view name) {
   return is_unnamed_partition(name) ? std::string_view() : get_parent_partition(name);
 }
 
+// False for appends, which go with their partition, and for the null partition.
+inline bool has_ordered_name(std::string_view name) {
+  return !is_unnamed_partition(name) && !has_parent_partition(name) && name != kNullPartitionName;
+}
+
+// Whether a drop with --before `bound` covers the name: those that a job with that first_partition leaves out.
+inline bool is_dropped_before(std::string_view name, std::string_view bound) {
+  return has_ordered_name(name) && !is_partition_in_range(name, bound, {}) && is_partition_in_range(name, {}, bound);
+}
+
 // Whether both have the same source values, IDs and weights, in any order.
 inline bool has_same_rows(const proto::CatalogPartition& stored, const proto::CatalogPartition& put) {
   return stored.digest() == put.digest() ||

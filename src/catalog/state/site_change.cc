@@ -86,6 +86,7 @@ void apply_names(std::uint64_t index, const proto::SiteChange& change, SiteState
     site.names[name].purge_version = site.version;
     record_name_change(name, site.version, site);
   }
+  if (!change.touched_before().empty()) site.touched_bounds.emplace(start_index, change.touched_before());
   if (!change.touches_all_names()) return;
   site.touch_all_index = std::max(site.touch_all_index, start_index);
   site.touch_all_version = std::max(site.touch_all_version, change.version());

@@ -126,6 +126,8 @@ struct SiteState {
   // Like NameState's touch_index and change_version, for each --replace and retirement.
   std::uint64_t touch_all_index = 0;
   std::uint64_t touch_all_version = 0;
+  // The bound of each drop with --before, by its touch_index.
+  std::multimap<std::uint64_t, std::string> touched_bounds;
   std::unordered_map<std::string, proto::CommandRecord> commands;  // By command_id.
   std::set<std::string, std::less<>> fingerprints;
   std::set<std::uint64_t> key_checksums;
@@ -138,6 +140,11 @@ struct SiteState {
   [[nodiscard]] const PartitionState& get_partition(PartitionNumber number) const;
   // Returns null if the site has no current partition of that name.
   [[nodiscard]] const PartitionState* find_current_partition(std::string_view partition_name) const;
+  // Whether a partition has ever had that name. `names` also has those that were only touched.
+  [[nodiscard]] bool has_had_name(std::string_view partition_name) const {
+    const auto entry = names.find(partition_name);
+    return entry != names.end() && !entry->second.partitions.empty();
+  }
   // Returns the names that appends to `target`, or unnamed ones if that is empty, have had, in ascending order.
   [[nodiscard]] std::vector<std::string_view> list_append_names(std::string_view target) const;
   // All three are in ascending byte order of name, which is the order of a job's rows.

@@ -182,7 +182,7 @@ void run_operation(const ClientOptions& client_options, const FleetOptions& opti
                    Json body) {
   body.update(
       {{"excluded_sites", options.excluded_sites},
-       {"regions", options.regions},
+       {"regions", options.regions.empty() ? Json() : Json(options.regions)},
        {"excluded_regions", options.excluded_regions},
        {"site_timeout_seconds", options.site_timeout_seconds},
        {"idempotency_key", options.idempotency_key.empty() ? generate_idempotency_key() : options.idempotency_key}});

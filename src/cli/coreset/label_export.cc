@@ -1,5 +1,6 @@
 #include "cli/coreset/label_export.h"
 
+#include <spdlog/spdlog.h>
 #include <unistd.h>
 
 #include <memory>
@@ -8,6 +9,7 @@
 #include "base/message.h"
 #include "cli/coreset/client_options.h"
 #include "cli/coreset/commands.h"
+#include "cli/coreset/export_order.h"
 #include "cli/coreset/fleet_options.h"
 #include "cli/coreset/ingest.h"
 #include "cli/coreset/interrupt.h"
@@ -123,15 +125,21 @@ LabelExportResult export_site_labels(const ExportOptions& options, const std::st
         client.send_bytes("GET", fmt::format("{}/sites/{}/holders/{}/labeling", make_job_target(options.job_id),
                                              encode_url_component(site), encode_url_component(options.site))));
   };
-  if (!options.operation_id.empty()) {
-    // While this host was frozen, another holder may have finished, and a later export may have written the output.
-    dependencies.check_before_replacement = [&] {
+  const auto catalog = dependencies.open_catalog(request.dataset, site);
+  const ExportOrder order(*catalog, options.operation_index);
+  request.metadata = order.encode_metadata();
+  dependencies.should_replace = [&] {
+    if (!options.operation_id.empty()) {
+      // Throws if the operation was cancelled, or has ended while this host was frozen.
       std::ignore = client.send_bytes(
           "GET", fmt::format("/v1/datasets/{}/sites/{}/holders/{}/operations/{}", encode_url_component(request.dataset),
                              encode_url_component(site), encode_url_component(options.site),
                              encode_url_component(options.operation_id)));
-    };
-  }
+    }
+    if (!order.has_later_export(options.output_path)) return true;
+    spdlog::warn("keeping output={}, since an export that started later has written it", options.output_path.string());
+    return false;
+  };
   return export_store_labels(store, get_row_count(report, site), request, dependencies, stop_token);
 }
 

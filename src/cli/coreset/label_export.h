@@ -20,13 +20,15 @@ struct ExportOptions {
   std::string first_partition;
   std::string last_partition;
   std::filesystem::path output_path;
-  // Empty unless the export is part of an operation.
+  // Empty and 0 unless the export is part of an operation.
   std::string operation_id;
+  std::uint64_t operation_index = 0;
 
   [[nodiscard]] const std::string& get_labeled_site() const { return replica_of.empty() ? site : replica_of; }
 };
 
-// Writes the labels of one site, whose directory must be on this host.
+// Writes the labels of one site, whose directory must be on this host. Succeeds without replacing the output if an
+// export that started later has written it.
 LabelExportResult export_site_labels(const ExportOptions& options, const std::stop_token& stop_token);
 
 // Streams the labels of `sites`, whose directories must be on this host, to one Parquet file that replaces `path`

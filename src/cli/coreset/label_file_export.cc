@@ -64,8 +64,9 @@ class LabelExporter {
       total_row_count_ += site.row_count;
       if (site.row_count > 0) id_type = std::max(id_type, site.directory.open_labels(request.job_id).get_id_type());
     }
-    const ParquetMetadata metadata = {
+    ParquetMetadata metadata = {
         {"job_id", request.job_id}, {"source_job_id", request.source_job_id}, {"parameters", request.parameters}};
+    metadata.insert_range(request.metadata);
     writer_ = std::make_unique<AssignmentWriter>(request.output_path, total_row_count_ == 0 ? request.id_type : id_type,
                                                  metadata, /*has_partitions=*/true);
   }
@@ -113,7 +114,7 @@ class LabelExporter {
 
   // Returns the output's row count.
   std::uint64_t commit() {
-    writer_->commit(dependencies_.check_before_replacement);
+    writer_->commit(dependencies_.should_replace);
     return written_row_count_;
   }
 

@@ -8,6 +8,7 @@
 #include <stop_token>
 #include <string>
 
+#include "formats/arrow/parquet_writer.h"
 #include "proto/assign.pb.h"
 #include "storage/store/segment_store.h"
 
@@ -25,13 +26,15 @@ struct LabelExportRequest {
   std::string first_partition;
   std::string last_partition;
   std::filesystem::path output_path;
+  // Added to the output's.
+  ParquetMetadata metadata;
 };
 
 struct LabelExportDependencies {
   // May be empty. Receives the share of the labels that have been read.
   std::function<void(double)> report_progress;
-  // May be empty. Throws to leave the output unchanged.
-  std::function<void()> check_before_replacement;
+  // May be empty. See OutputFile::commit.
+  std::function<bool()> should_replace;
   // These two are only for export_store_labels. The second is called if the label file is missing or has an earlier
   // format.
   CatalogClientFactory open_catalog;

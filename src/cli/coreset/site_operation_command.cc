@@ -5,9 +5,7 @@
 
 #include "base/input_text.h"
 #include "base/parallel.h"
-#include "base/partition_digest.h"
 #include "cli/coreset/commands.h"
-#include "cli/coreset/commit_output.h"
 #include "cli/coreset/ingest.h"
 #include "cli/coreset/label_export.h"
 #include "rpc/site_status.h"
@@ -58,8 +56,7 @@ void run_ingest(const ClusterConfig& config, const NodeConfig& site, const proto
                              .allows_empty_replacement = parameters.allow_empty(),
                              .table_id = parameters.table_id(),
                              .key = parameters.key(),
-                             .command_id = compute_digest(operation.operation_id()),
-                             .base_index = operation.base_index(),
+                             .operation_id = operation.operation_id(),
                              .reader = decode_reader_options(parameters)}};
   options.replica_of = operation.replica_of();
   if (parameters.has_if_version()) options.if_version = parameters.if_version();
@@ -69,8 +66,6 @@ void run_ingest(const ClusterConfig& config, const NodeConfig& site, const proto
           ? ingest_table(config, client, site.name, table_files, options)
           : ingest_paths(config, client, site.name, paths,
                          parameters.has_partition() ? std::optional(parameters.partition()) : std::nullopt, options);
-  status.set_added_row_count(sum_rows(report.outcome.added_partitions()));
-  status.set_removed_row_count(sum_rows(report.outcome.removed_partitions()));
   status.set_skipped_row_count(report.skipped_row_count);
 }
 
@@ -100,7 +95,8 @@ proto::SiteStatus run_site_operation(const std::filesystem::path& config_path, c
                                 .first_partition = parameters.first_partition(),
                                 .last_partition = parameters.last_partition(),
                                 .output_path = output_path,
-                                .operation_id = operation.operation_id()};
+                                .operation_id = operation.operation_id(),
+                                .operation_index = operation.base_index()};
     status.set_label_count(export_site_labels(options, {}).row_count);
     return status;
   } catch (const Error& error) {

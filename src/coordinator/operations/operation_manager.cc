@@ -4,20 +4,22 @@
 
 #include <algorithm>
 #include <ranges>
+#include <system_error>
 
 #include "base/message.h"
+#include "base/partition_digest.h"
 #include "base/task_context.h"
 #include "coordinator/lifecycle/job_sources.h"
 #include "coordinator/operations/holder_rotation.h"
-#include "coordinator/operations/partition_drop.h"
+#include "migration/operation_import.h"
 #include "proto/relay_call.pb.h"
 #include "rpc/site_status.h"
 
 namespace coreset {
 namespace {
 
-// Each has a thread per region, and a process per site.
-constexpr std::size_t kMaxRunningOperationCount = 32;
+// Only an entry whose caller has failed waits for this.
+constexpr Milliseconds kFollowInterval{1000};
 // Concurrent drops share the log's commits.
 constexpr std::size_t kDropTaskCount = 128;
 // A round ends once its sites have ended, so the wait only bounds the age of the progress. It doubles, since each round
@@ -27,8 +29,6 @@ constexpr Milliseconds kMaxWait{16'000};
 // The delay between rounds in which no site runs.
 constexpr Milliseconds kFirstRetryDelay{100};
 constexpr Milliseconds kMaxRetryDelay{5000};
-
-bool is_running(const proto::OperationSite& site) { return site.status().state() == proto::SiteStatus::STATE_RUNNING; }
 
 proto::SiteOperation make_site_operation(const proto::OperationRecord& record) {
   proto::SiteOperation operation;
@@ -67,16 +67,10 @@ class SiteTimers {
 
 }  // namespace
 
-bool has_failed_site(const proto::OperationRecord& record) {
-  return std::ranges::any_of(record.sites(), [](const proto::OperationSite& site) {
-    return site.status().state() == proto::SiteStatus::STATE_FAILED;
-  });
-}
-
 OperationManager::OperationManager(const ClusterConfig& config, FencedDatabase database, CatalogLeader& catalog,
                                    Transport& transport, Runtime& runtime)
     : nodes_(locate_nodes(config)),
-      epoch_(database.get_epoch()),
+      database_(database),
       table_(database),
       catalog_(catalog),
       transport_(transport),
@@ -84,150 +78,231 @@ OperationManager::OperationManager(const ClusterConfig& config, FencedDatabase d
 
 OperationManager::~OperationManager() {
   stop();
-  for (const std::shared_future<void>& task : tasks_) task.wait();
+  if (follower_.valid()) follower_.wait();
+  // No task starts after stop(), and a running one may need the lock.
+  auto operations = operations_.lock();
+  const std::vector<std::shared_future<void>> tasks = tasks_;
+  operations.unlock();
+  for (const std::shared_future<void>& task : tasks) task.wait();
 }
 
 void OperationManager::stop() { stop_source_.request_stop(); }
 
 void OperationManager::resume_operations() {
-  const std::scoped_lock lock(write_mutex_);
-  for (proto::OperationRecord& record : table_.list_running_operations()) open_operation(std::move(record));
+  import_operations(database_, catalog_);
+  follower_ = runtime_.start_task([this] {
+    for (const std::stop_token stop_token = stop_source_.get_token(); !stop_token.stop_requested();
+         runtime_.sleep_for(kFollowInterval, stop_token)) {
+      follow_log();
+    }
+  });
+}
+
+void OperationManager::follow_log() {
+  const auto operations = operations_.lock();
+  if (stop_source_.stop_requested()) return;
+  const auto running_ids = catalog_.read_state()->get_operations().get_running_ids();
+  const std::size_t ended_count = std::erase_if(*operations, [&](const auto& entry) {
+    if (running_ids.contains(entry.first)) return false;
+    spdlog::info("operation_id={} has ended", entry.first);
+    entry.second->stop_source.request_stop();
+    return true;
+  });
+  if (ended_count > 0) ended_.notify_all();
+  std::erase_if(tasks_, [](const auto& task) { return task.wait_for(Milliseconds(0)) == std::future_status::ready; });
+  const TaskScope scope({.stop_token = stop_source_.get_token()});  // Not that of a client's request.
+  for (const std::string& operation_id : running_ids) {
+    if (operations->contains(operation_id)) continue;
+    const auto operation = std::make_shared<ActiveOperation>(operation_id);
+    try {
+      tasks_.push_back(runtime_.start_task([this, operation] { run_operation(*operation); }));
+      operations->emplace(operation_id, operation);
+    } catch (const std::system_error& error) {
+      spdlog::error("cannot yet start a thread for operation_id={}: {}", operation_id, error.what());
+    }
+  }
+}
+
+void OperationManager::commit_entry(const CatalogLeader::Planner& plan) {
+  catalog_.commit_entry(plan);
+  follow_log();
+}
+
+proto::OperationRecord OperationManager::read_logged_record(const std::string& operation_id) {
+  return get_operation_record(*catalog_.read_state(), operation_id);
 }
 
 OperationView OperationManager::submit_operation(proto::OperationRecord record,
                                                  const std::function<void(proto::OperationRecord&)>& complete_record) {
-  const std::scoped_lock lock(write_mutex_);
-  auto earlier =
-      record.idempotency_key().empty() ? std::nullopt : table_.find_operation_by_key(record.idempotency_key());
-  if (earlier && (earlier->finish_unix_ms() == 0 || earlier->is_cancelled() || !has_failed_site(*earlier))) {
-    if (earlier->kind() != record.kind() ||
-        earlier->parameters().SerializeAsString() != record.parameters().SerializeAsString()) {
-      throw Error(ErrorCode::kConflict,
-                  "idempotency_key={} belongs to operation_id={}, which has other parameters; use another key",
-                  record.idempotency_key(), earlier->operation_id());
-    }
-    return *open_operation(*std::move(earlier))->view.lock();
-  }
-  if (const std::size_t count = operations_.lock()->size(); count >= kMaxRunningOperationCount) {
-    throw Error(ErrorCode::kResourceExhausted, "running_operation_count={} is the limit; wait for one, or cancel it",
-                count);
-  }
-  complete_record(record);
-  // Random, since the sites' command IDs derive from it, and a restored job store must not repeat them.
+  // Random, since the job store may have the records of another log.
   record.set_operation_id(fmt::format("{:016x}", runtime_.generate_identifier()));
   record.set_submit_unix_ms(runtime_.get_unix_time().count());
-  table_.insert_operation(record);
-  return *open_operation(std::move(record))->view.lock();
-}
-
-std::shared_ptr<OperationManager::ActiveOperation> OperationManager::open_operation(proto::OperationRecord record) {
-  const std::string operation_id = record.operation_id();
-  const auto operations = operations_.lock();
-  if (operations->contains(operation_id)) return operations->at(operation_id);
-  const bool has_ended = record.finish_unix_ms() != 0;
-  auto operation = std::make_shared<ActiveOperation>();
-  operation->view.lock()->record = std::move(record);
-  if (has_ended) return operation;
-  std::erase_if(tasks_, [](const auto& task) { return task.wait_for(Milliseconds(0)) == std::future_status::ready; });
-  const TaskScope scope({.stop_token = stop_source_.get_token()});  // Not that of the client's request.
-  tasks_.push_back(runtime_.start_task([this, operation] { run_operation(*operation); }));
-  return (*operations)[operation_id] = operation;
-}
-
-std::shared_ptr<OperationManager::ActiveOperation> OperationManager::find_operation(const std::string& operation_id) {
-  if (const auto operations = operations_.lock(); operations->contains(operation_id)) {
-    return operations->at(operation_id);
+  proto::OperationRecord logged = make_logged_record(record);
+  std::string operation_id = record.operation_id();
+  const auto is_repeated = [&](const CatalogState& state) {
+    const proto::OperationRecord* earlier = find_repeated_operation(state, logged);
+    if (earlier != nullptr) operation_id = earlier->operation_id();
+    return earlier != nullptr;
+  };
+  if (is_repeated(*catalog_.read_state())) return wait_for_operation(operation_id, {});
+  complete_record(record);
+  logged.mutable_sites()->Swap(record.mutable_sites());
+  record.set_parameters_digest(logged.parameters_digest());
+  std::int64_t expiry_unix_ms = record.submit_unix_ms() - kOperationRetention.count();
+  if (const auto state = catalog_.read_state(); !state->get_operations().get_records().empty()) {
+    expiry_unix_ms = std::min(expiry_unix_ms, state->get_operations().get_records().begin()->second.submit_unix_ms());
   }
-  const std::scoped_lock lock(write_mutex_);
-  return open_operation(table_.get_operation(operation_id));
+  // The record has no effect unless the start commits.
+  table_.insert_record(record, expiry_unix_ms);
+  commit_entry([&](const CatalogState& state) {
+    return is_repeated(state) ? proto::CatalogEntry() : plan_operation_start(state, logged);
+  });
+  return wait_for_operation(operation_id, {});
 }
 
 OperationView OperationManager::wait_for_operation(const std::string& operation_id, Milliseconds timeout) {
-  const std::shared_ptr<ActiveOperation> operation = find_operation(operation_id);
-  Locked<OperationView> view = operation->view.lock();
-  operation->ended.wait_for(view, stop_source_.get_token(), timeout,
-                            [&] { return view->record.finish_unix_ms() != 0; });
-  return *view;
+  follow_log();
+  auto operations = operations_.lock();
+  ended_.wait_for(operations, stop_source_.get_token(), timeout, [&] { return !operations->contains(operation_id); });
+  const Progress progress =
+      operations->contains(operation_id) ? *operations->at(operation_id)->progress.lock() : Progress();
+  operations.unlock();
+  // The log is read first, since a failure is stored before it commits.
+  proto::OperationRecord logged = read_logged_record(operation_id);
+  const auto stored = table_.find_records({operation_id});
+  OperationView view{merge_records(std::move(logged), stored.empty() ? nullptr : &stored.begin()->second),
+                     progress.blocking_reasons};
+  if (timeout > Milliseconds(0) && !has_ended(view.record) && progress.commit_failure_time &&
+      runtime_.get_monotonic_time() - *progress.commit_failure_time >=
+          std::chrono::seconds(view.record.parameters().site_timeout_seconds())) {
+    throw Error(ErrorCode::kUnavailable, "operation_id={} is still running, but cannot commit its results: {}",
+                operation_id, progress.commit_error);
+  }
+  return view;
 }
 
-std::vector<proto::OperationRecord> OperationManager::list_running_operations(const std::string& dataset) {
-  std::vector<proto::OperationRecord> records;
-  for (const auto operations = *operations_.lock(); const auto& operation : operations | std::views::values) {
-    const auto view = operation->view.lock();
-    if (view->record.parameters().dataset() == dataset) records.push_back(view->record);
+std::vector<proto::OperationRecord> OperationManager::list_operations(std::size_t limit) {
+  std::vector<proto::OperationRecord> records(std::from_range, catalog_.read_state()->get_operations().get_records() |
+                                                                   std::views::reverse | std::views::values |
+                                                                   std::views::take(limit));
+  const auto stored =
+      table_.find_records({std::from_range, records | std::views::transform(&proto::OperationRecord::operation_id)});
+  for (proto::OperationRecord& record : records) {
+    const auto entry = stored.find(record.operation_id());
+    record = merge_records(std::move(record), entry == stored.end() ? nullptr : &entry->second);
   }
   return records;
 }
 
 bool OperationManager::is_ingest_running(const std::string& dataset, const std::string& site) {
-  return std::ranges::any_of(list_running_operations(dataset), [&](const proto::OperationRecord& record) {
-    const auto entry = std::ranges::find(record.sites(), site, &proto::OperationSite::name);
-    return record.kind() == proto::OPERATION_KIND_INGEST && entry != record.sites().end() && is_running(*entry);
+  const auto state = catalog_.read_state();
+  return std::ranges::any_of(state->get_operations().get_running_ids(), [&](const std::string& operation_id) {
+    const proto::OperationRecord& record = get_operation_record(*state, operation_id);
+    const proto::OperationSite* entry = find_operation_site(record, site);
+    return record.kind() == proto::OPERATION_KIND_INGEST && record.parameters().dataset() == dataset &&
+           entry != nullptr && is_running(*entry);
   });
 }
 
 OperationView OperationManager::cancel_operation(const std::string& operation_id) {
-  const std::shared_ptr<ActiveOperation> operation = find_operation(operation_id);
-  store_results(*operation, {}, true);
-  OperationView view = *operation->view.lock();
-  if (view.record.is_cancelled()) return view;
-  throw Error(ErrorCode::kConflict, "cannot cancel operation_id={}: it has ended", operation_id);
+  commit_entry([&](const CatalogState& state) {
+    return plan_operation_cancellation(state, operation_id, runtime_.get_unix_time().count());
+  });
+  return wait_for_operation(operation_id, {});
 }
 
-void OperationManager::store_results(ActiveOperation& operation, const SiteResults& results, bool is_cancellation) {
-  const std::scoped_lock lock(write_mutex_);
-  proto::OperationRecord record = operation.view.lock()->record;
-  if (record.finish_unix_ms() != 0) return;
-  record.set_is_cancelled(is_cancellation);
-  for (proto::OperationSite& site : *record.mutable_sites()) {
-    if (!is_running(site)) continue;
-    if (is_cancellation) *site.mutable_status() = make_error_status(ErrorCode::kCancelled, "cancelled by a client");
-    if (results.contains(site.name())) *site.mutable_status() = results.at(site.name());
-    if (record.feature_columns().empty() && site.status().added_row_count() > 0) {
+void OperationManager::store_details(ActiveOperation& operation, const SiteResults& results) {
+  const auto stored = operation.stored.lock();
+  proto::OperationRecord record = *stored;
+  bool has_changed = false;
+  for (const auto& [name, status] : results) {
+    if (status.state() == proto::SiteStatus::STATE_FAILED) {
+      const auto earlier = std::ranges::find(*record.mutable_sites(), name, &proto::OperationSite::name);
+      proto::OperationSite& site = earlier != record.mutable_sites()->end() ? *earlier : *record.add_sites();
+      site.set_name(name);
+      *site.mutable_status() = status;
+      has_changed = true;
+    } else if (record.feature_columns().empty()) {
       const auto state = catalog_.read_state();
-      const SiteState* entry = state->find_site(record.parameters().dataset(), site.name());
-      if (entry == nullptr) continue;
-      for (const std::string& name : list_feature_columns(entry->schema)) record.add_feature_columns(name);
+      const proto::OperationSite& site =
+          *find_operation_site(get_operation_record(*state, record.operation_id()), name);
+      if (site.status().added_row_count() == 0) continue;
+      for (const std::string& column :
+           list_feature_columns(state->find_site(record.parameters().dataset(), name)->schema)) {
+        record.add_feature_columns(column);
+        has_changed = true;
+      }
     }
   }
-  const bool has_ended = std::ranges::none_of(record.sites(), is_running);
-  if (has_ended) record.set_finish_unix_ms(runtime_.get_unix_time().count());
-  table_.update_operation(record);
-  operation.view.lock()->record = record;
-  if (!has_ended) return;
-  spdlog::info("operation_id={} has ended: has_failed_site={}", record.operation_id(), has_failed_site(record));
-  operations_.lock()->erase(record.operation_id());
-  operation.ended.notify_all();
-  operation.stop_source.request_stop();
+  if (!has_changed) return;
+  table_.update_record(record);
+  *stored = std::move(record);
+}
+
+bool OperationManager::try_commit_results(ActiveOperation& operation, const SiteResults& results) {
+  try {
+    store_details(operation, results);
+    commit_entry([&](const CatalogState& state) {
+      return plan_operation_results(state, operation.operation_id, results, runtime_.get_unix_time().count());
+    });
+    operation.progress.lock()->commit_failure_time.reset();
+    return true;
+  } catch (const Error& error) {
+    if (error.get_code() == ErrorCode::kFenced) stop();
+    spdlog::warn("cannot yet commit results of operation_id={}: {}", operation.operation_id, error.what());
+    const auto progress = operation.progress.lock();
+    if (!progress->commit_failure_time) progress->commit_failure_time = runtime_.get_monotonic_time();
+    progress->commit_error = error.what();
+    for (const std::string& site : results | std::views::keys) progress->blocking_reasons[site] = error.what();
+    return false;
+  }
 }
 
 void OperationManager::run_operation(ActiveOperation& operation) {
   const std::stop_callback follow_stop(stop_source_.get_token(), [&] { operation.stop_source.request_stop(); });
   for (const std::stop_token stop_token = operation.stop_source.get_token(); !stop_token.stop_requested();
        runtime_.sleep_for(kFirstWait, stop_token)) {
-    const proto::OperationRecord record = operation.view.lock()->record;
-    std::map<const RegionConfig*, std::vector<std::string>> groups;
-    for (const proto::OperationSite& site : record.sites() | std::views::filter(is_running)) {
-      const std::vector<std::string> holders =
-          list_operation_holders(*catalog_.read_state(), nodes_, record.kind(), record.parameters(), site.name());
-      groups[holders.empty() ? nullptr : nodes_.at(holders.front())].push_back(site.name());
-    }
     try {
-      run_concurrently(runtime_, groups.size(), groups.size(), [&](std::size_t index) {
-        const auto& [region, sites] = *std::next(groups.begin(), static_cast<std::ptrdiff_t>(index));
-        run_sites(operation, region, sites);
-      });
+      run_regions(operation);
     } catch (const std::exception& error) {
-      spdlog::warn("operation_id={} was interrupted: {}", record.operation_id(), error.what());
+      spdlog::warn("operation_id={} was interrupted: {}", operation.operation_id, error.what());
     }
   }
 }
 
-void OperationManager::run_sites(ActiveOperation& operation, const RegionConfig* region,
-                                 std::vector<std::string> sites) {
+void OperationManager::run_regions(ActiveOperation& operation) {
+  const auto stored = table_.find_records({operation.operation_id});
+  proto::OperationRecord record = read_logged_record(operation.operation_id);
+  if (stored.empty()) {
+    // A restored job store lacks the parameters. The end keeps the sites that have them from committing unobserved.
+    SiteResults results;
+    for (const proto::OperationSite& site : record.sites()) {
+      results[site.name()] = make_error_status(ErrorCode::kUnavailable, {});
+    }
+    return commit_entry([&](const CatalogState& state) {
+      return plan_operation_results(state, operation.operation_id, results, runtime_.get_unix_time().count());
+    });
+  }
+  *operation.stored.lock() = stored.begin()->second;
+  *record.mutable_parameters() = stored.begin()->second.parameters();
+  std::map<const RegionConfig*, std::vector<std::string>> groups;
+  for (const proto::OperationSite& site : record.sites() | std::views::filter(is_running)) {
+    const std::vector<std::string> holders =
+        list_operation_holders(*catalog_.read_state(), nodes_, record.kind(), record.parameters(), site.name());
+    groups[holders.empty() ? nullptr : nodes_.at(holders.front())].push_back(site.name());
+  }
+  const proto::SiteOperation site_operation = make_site_operation(record);
+  run_concurrently(runtime_, groups.size(), groups.size(), [&](std::size_t index) {
+    const auto& [region, sites] = *std::next(groups.begin(), static_cast<std::ptrdiff_t>(index));
+    run_sites(operation, site_operation, region, sites);
+  });
+}
+
+void OperationManager::run_sites(ActiveOperation& operation, const proto::SiteOperation& site_operation,
+                                 const RegionConfig* region, std::vector<std::string> sites) {
   const std::stop_token stop_token = operation.stop_source.get_token();
   proto::RegionOperation request;
-  *request.mutable_operation() = make_site_operation(operation.view.lock()->record);
+  *request.mutable_operation() = site_operation;
   const std::chrono::seconds timeout(request.operation().parameters().site_timeout_seconds());
   std::map<std::string, SiteTimers> timers;
   std::map<std::string, HolderRotation> rotations;
@@ -254,20 +329,17 @@ void OperationManager::run_sites(ActiveOperation& operation, const RegionConfig*
       if (request.holders().contains(site)) status.set_holder(request.holders().at(site));
     }
     SiteResults results;
-    for (const auto view = operation.view.lock(); const auto& [site, status] : std::views::zip(sites, statuses)) {
-      view->blocking_reasons.erase(site);
+    for (const auto progress = operation.progress.lock();
+         const auto& [site, status] : std::views::zip(sites, statuses)) {
+      progress->blocking_reasons.erase(site);
       if (auto result = timers[site].apply_status(status, runtime_.get_monotonic_time(), timeout)) {
         results[site] = *std::move(result);
       } else if (status.state() != proto::SiteStatus::STATE_RUNNING) {
-        view->blocking_reasons[site] = status.error_message();
+        progress->blocking_reasons[site] = status.error_message();
       }
     }
-    try {
-      if (!results.empty()) store_results(operation, results);
+    if (!results.empty() && try_commit_results(operation, results)) {
       std::erase_if(sites, [&](const std::string& site) { return results.contains(site); });
-    } catch (const Error& error) {
-      if (error.get_code() == ErrorCode::kFenced) stop();
-      spdlog::warn("cannot yet store operation_id={}: {}", request.operation().operation_id(), error.what());
     }
     if (std::ranges::contains(statuses, proto::SiteStatus::STATE_RUNNING, &proto::SiteStatus::state)) {
       wait = std::min(2 * wait, kMaxWait);
@@ -275,10 +347,39 @@ void OperationManager::run_sites(ActiveOperation& operation, const RegionConfig*
       runtime_.sleep_for(std::exchange(retry_delay, std::min(2 * retry_delay, kMaxRetryDelay)), stop_token);
     }
   }
-  if (region == nullptr || sites.empty() || !operation.view.lock()->record.is_cancelled()) return;
+  if (region == nullptr || sites.empty()) return;
+  const proto::OperationRecord record = read_logged_record(operation.operation_id);
+  // A site that has committed may still have to store its view.
+  std::erase_if(sites,
+                [&](const std::string& site) { return !find_operation_site(record, site)->command_id().empty(); });
+  if (sites.empty() || !record.is_cancelled()) return;
   request.mutable_sites()->Assign(sites.begin(), sites.end());
   request.mutable_operation()->set_is_cancelled(true);
   poll_sites(request, region, relay_index, stop_source_.get_token());
+}
+
+proto::SiteStatus OperationManager::drop_partitions(const proto::SiteOperation& operation, const std::string& site) {
+  const proto::OperationParameters& parameters = operation.parameters();
+  const RequestContext context{.dataset = parameters.dataset(),
+                               .site = site,
+                               .unix_ms = runtime_.get_unix_time().count(),
+                               .is_configured = [&](std::string_view node) { return nodes_.contains(node); }};
+  proto::CatalogRequest request;
+  proto::Command& command = *request.mutable_command();
+  command.set_command_id(compute_digest(operation.operation_id()));
+  command.set_operation_id(operation.operation_id());
+  command.set_key(parameters.key());
+  *command.mutable_drops() = parameters.names();
+  command.set_drop_before(parameters.before());
+  try {
+    catalog_.handle_request(context, request);
+  } catch (const Error& error) {
+    if (error.get_code() == ErrorCode::kFenced) throw;
+    return make_error_status(error.get_code(), error.what());
+  }
+  proto::SiteStatus status;
+  status.set_state(proto::SiteStatus::STATE_DONE);
+  return status;
 }
 
 std::vector<proto::SiteStatus> OperationManager::poll_sites(const proto::RegionOperation& request,
@@ -288,8 +389,7 @@ std::vector<proto::SiteStatus> OperationManager::poll_sites(const proto::RegionO
   if (request.operation().kind() == proto::OPERATION_KIND_DROP) {
     run_concurrently(runtime_, statuses.size(), kDropTaskCount, [&](std::size_t index) {
       if (stop_token.stop_requested()) return;
-      statuses[index] =
-          drop_site_partitions(request.operation(), request.sites(static_cast<int>(index)), nodes_, catalog_, runtime_);
+      statuses[index] = drop_partitions(request.operation(), request.sites(static_cast<int>(index)));
     });
     return statuses;
   }
@@ -300,7 +400,7 @@ std::vector<proto::SiteStatus> OperationManager::poll_sites(const proto::RegionO
     return statuses;
   }
   proto::RelayCall call;
-  call.set_epoch(epoch_);
+  call.set_epoch(database_.get_epoch());
   call.set_region_operation(request.SerializeAsString());
   const CallOptions options{.max_reply_bytes = 2 * kMaxSiteStatusBytes * statuses.size(), .stop_token = stop_token};
   for (std::size_t attempt = 0; attempt < region->relays.size(); ++attempt) {

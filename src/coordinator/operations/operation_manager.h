@@ -4,30 +4,25 @@
 #include <future>
 #include <map>
 #include <memory>
+#include <optional>
 #include <stop_token>
 #include <string>
 #include <vector>
 
 #include "base/guarded.h"
 #include "catalog/catalog_leader.h"
+#include "catalog/commands/operation_plans.h"
 #include "coordinator/admission/site_location.h"
+#include "coordinator/operations/operation_view.h"
 #include "job_store/operation_table.h"
 #include "rpc/transport.h"
 
 namespace coreset {
 
-struct OperationView {
-  proto::OperationRecord record;
-  // Why each running site that has failed an attempt or is unreachable has no result yet.
-  std::map<std::string, std::string> blocking_reasons;
-};
-
-[[nodiscard]] bool has_failed_site(const proto::OperationRecord& record);
-
-// Drives each stored operation until all of its sites have a result, for the leader of one epoch. Thread-safe.
+// Drives each operation that the log has as running until all of its sites have a result, for the leader of one epoch.
+// Errors of CatalogLeader and OperationTable propagate. Thread-safe.
 //
-// Invariant: a site's result is visible only after the job store has committed it. A later leader asks the other sites
-// again, whose commands the catalog applies once.
+// Invariant: tasks start and stop by the committed state alone, so an entry also takes effect if its caller has failed.
 class OperationManager {
  public:
   // The references must outlive the object.
@@ -36,23 +31,21 @@ class OperationManager {
   // Calls stop() and waits for the tasks.
   ~OperationManager();
 
+  // Imports the operations of an earlier release, and follows the log until stop().
   void resume_operations();
 
-  // Stores and starts an operation that has a kind, parameters and optionally an idempotency_key, after
-  // `complete_record` has added its sites. With the key of an earlier operation, returns that one, or throws kConflict
-  // if it has other parameters; one that has failed passes its key on. Throws kResourceExhausted if too many are
-  // running.
+  // Starts an operation that has a kind, parameters and optionally an idempotency_key, after `complete_record` has
+  // added its sites. Returns the operation of find_repeated_operation instead, and throws like plan_operation_start.
   OperationView submit_operation(proto::OperationRecord record,
                                  const std::function<void(proto::OperationRecord&)>& complete_record);
-  // Returns as soon as the operation has ended, and otherwise after `timeout` or stop(). Throws kNotFound.
+  // Returns as soon as the operation has ended, and otherwise after `timeout` or stop(). Throws kNotFound. With a
+  // timeout, throws kUnavailable if its results have been unable to commit for its site_timeout_seconds.
   [[nodiscard]] OperationView wait_for_operation(const std::string& operation_id, Milliseconds timeout);
-  // Fails the sites that have no result, and asks them once to stop. Their commands may still have committed.
+  // See plan_operation_cancellation. Also asks the sites once to stop, which only saves them work.
   OperationView cancel_operation(const std::string& operation_id);
-  [[nodiscard]] std::vector<proto::OperationRecord> list_operations(std::int64_t limit) {
-    return table_.list_operations(limit);
-  }
+  // Newest first.
+  [[nodiscard]] std::vector<proto::OperationRecord> list_operations(std::size_t limit);
 
-  [[nodiscard]] std::vector<proto::OperationRecord> list_running_operations(const std::string& dataset);
   // Whether an ingest operation awaits the site's result.
   [[nodiscard]] bool is_ingest_running(const std::string& dataset, const std::string& site);
 
@@ -60,38 +53,51 @@ class OperationManager {
   void stop();
 
  private:
-  struct ActiveOperation {
-    Guarded<OperationView> view;
-    // Signaled when the operation ends, and by stop().
-    std::stop_source stop_source;
-    std::condition_variable_any ended;
+  struct Progress {
+    std::map<std::string, std::string> blocking_reasons;
+    // Of the first attempt to commit results since the last that succeeded, and the error of the last one.
+    std::optional<Milliseconds> commit_failure_time;
+    std::string commit_error;
   };
-  using SiteResults = std::map<std::string, proto::SiteStatus>;
+  struct ActiveOperation {
+    std::string operation_id;
+    // Signaled when the operation has ended, and by stop().
+    std::stop_source stop_source;
+    Guarded<Progress> progress;
+    // The job store's record, once the task has read it. Locked across its writes.
+    Guarded<proto::OperationRecord> stored;
+  };
 
-  // Starts an operation that is stored as running and not active, which a failed insert may have left. Requires
-  // write_mutex_.
-  std::shared_ptr<ActiveOperation> open_operation(proto::OperationRecord record);
-  std::shared_ptr<ActiveOperation> find_operation(const std::string& operation_id);
+  // Starts a task for each running operation, and stops those of the others.
+  void follow_log();
+  void commit_entry(const CatalogLeader::Planner& plan);
+  proto::OperationRecord read_logged_record(const std::string& operation_id);
   void run_operation(ActiveOperation& operation);
+  void run_regions(ActiveOperation& operation);
   // `region` is null for a drop, and for sites without a configured holder.
-  void run_sites(ActiveOperation& operation, const RegionConfig* region, std::vector<std::string> sites);
+  void run_sites(ActiveOperation& operation, const proto::SiteOperation& site_operation, const RegionConfig* region,
+                 std::vector<std::string> sites);
   // Returns one status per site.
   std::vector<proto::SiteStatus> poll_sites(const proto::RegionOperation& request, const RegionConfig* region,
                                             std::size_t& relay_index, const std::stop_token& stop_token);
-  // Has no effect on a site that has a result. With `is_cancellation`, gives every other one the result "cancelled".
-  void store_results(ActiveOperation& operation, const SiteResults& results, bool is_cancellation = false);
+  // Needs no node: the holders free the space when they next synchronize.
+  proto::SiteStatus drop_partitions(const proto::SiteOperation& operation, const std::string& site);
+  void store_details(ActiveOperation& operation, const SiteResults& results);
+  // Returns false if the results may not have committed.
+  bool try_commit_results(ActiveOperation& operation, const SiteResults& results);
 
   const SiteRegions nodes_;
-  const std::uint64_t epoch_;
+  const FencedDatabase database_;
   OperationTable table_;
   CatalogLeader& catalog_;
   Transport& transport_;
   Runtime& runtime_;
   std::stop_source stop_source_;
-  // Held across an access to the table and the matching change of operations_. Guards tasks_.
-  std::mutex write_mutex_;
+  // Locked before the catalog's state. Also guards tasks_.
   Guarded<std::map<std::string, std::shared_ptr<ActiveOperation>>> operations_;
+  std::condition_variable_any ended_;
   std::vector<std::shared_future<void>> tasks_;
+  std::shared_future<void> follower_;
 };
 
 }  // namespace coreset

@@ -120,8 +120,7 @@ void plan_operation(const ClusterConfig& config, const CatalogState& state, cons
   check_argument(record.kind() != proto::OPERATION_KIND_DROP || has_version(catalog),
                  "no site has a version of dataset={:?}; nothing was dropped", parameters.dataset());
   for (const std::string& name : parameters.names()) {
-    if (std::ranges::any_of(catalog.sites, [&](const auto& site) { return site.second.names.contains(name); }))
-      continue;
+    if (std::ranges::any_of(catalog.sites, [&](const auto& site) { return site.second.has_had_name(name); })) continue;
     throw Error(ErrorCode::kNotFound, "no site has ever had partition={:?} in dataset={:?}; nothing was dropped", name,
                 parameters.dataset());
   }
@@ -142,7 +141,6 @@ void plan_operation(const ClusterConfig& config, const CatalogState& state, cons
   }
   check_argument(!sites.empty(), "the operation selects site_count=0, expected at least 1");
   for (const std::string& site : sites) record.add_sites()->set_name(site);
-  record.set_base_index(state.get_index());
 }
 
 }  // namespace coreset

@@ -18,7 +18,7 @@ namespace coreset {
                                                                   const std::vector<std::string>& regions,
                                                                   const std::vector<std::string>& excluded_regions);
 
-// Adds the sites and the base to a record that has a kind and parameters. `assign_job` is the done job of an export.
+// Adds the sites to a record that has a kind and parameters. `assign_job` is the done job of an export.
 // Throws kInvalidArgument.
 void plan_operation(const ClusterConfig& config, const CatalogState& state, const proto::JobRecord& assign_job,
                     proto::OperationRecord& record);

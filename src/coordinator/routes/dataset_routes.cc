@@ -117,12 +117,6 @@ HttpResponse get_dataset(const Call& call) {
 
 HttpResponse delete_dataset(const Call& call) {
   const bool should_delete_jobs = call.parse_body().get_boolean("delete_jobs");
-  const auto operations = call.get_term().get_operations().list_running_operations(call.get_dataset());
-  if (!operations.empty()) {
-    throw Error(ErrorCode::kConflict,
-                "cannot delete dataset={:?}: operation_id={} is running; wait for it, or cancel it", call.get_dataset(),
-                operations.front().operation_id());
-  }
   const std::vector<std::string> job_ids =
       call.get_term().get_catalog_operations().delete_dataset(call.get_dataset(), should_delete_jobs);
   std::set<std::string> pending_holders;

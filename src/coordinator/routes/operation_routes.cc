@@ -18,7 +18,7 @@ constexpr std::int64_t kMaxListLimit = 200;
 constexpr std::array kKindNames = {"ingest", "drop-partition", "export-labels"};
 
 std::string_view get_state_name(const proto::OperationRecord& record) {
-  if (record.finish_unix_ms() == 0) return "running";
+  if (!has_ended(record)) return "running";
   return record.is_cancelled() ? "cancelled" : has_failed_site(record) ? "failed" : "done";
 }
 
@@ -108,6 +108,8 @@ HttpResponse submit_operation(const Call& call, proto::OperationKind kind) {
   check_argument(status.ok(), "a member has the wrong type: {:.300}", status.ToString());
   check_argument(!body.has_member("sites") || !parameters.sites().empty(),
                  "sites is empty, expected at least one site; omit it to select all sites");
+  check_argument(!body.has_member("regions") || !parameters.regions().empty(),
+                 "regions is empty, expected at least one region; omit it to select all regions");
   check_argument(!parameters.has_if_version() || parameters.has_table_id(),
                  "if_version needs table_id, since each site has its own versions");
   if (!parameters.has_dataset()) parameters.set_dataset(kDefaultDataset);
@@ -152,11 +154,10 @@ HttpResponse confirm_running_site(const Call& call) {
   if (!can_hold_site(call, call.parameters.at("dataset"), name)) {
     call.context.caller.check_permission(Audience::kHolder, call.parameters);
   }
-  const proto::OperationRecord record = call.get_term().get_operations().wait_for_operation(operation_id, {}).record;
-  const auto site = std::ranges::find(record.sites(), name, &proto::OperationSite::name);
-  if (site == record.sites().end() || site->status().state() != proto::SiteStatus::STATE_RUNNING) {
-    throw Error(ErrorCode::kCancelled, "operation_id={} no longer waits for site={}", operation_id, name);
-  }
+  call.get_term().get_catalog().commit_entry([&](const CatalogState& state) {
+    check_site_running(state, operation_id, call.parameters.at("dataset"), name);
+    return proto::CatalogEntry();
+  });
   return make_json_response(Json::object());
 }
 

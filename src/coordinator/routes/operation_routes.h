@@ -10,7 +10,7 @@ HttpResponse submit_drop_operation(const Call& call);
 HttpResponse submit_export_operation(const Call& call);
 HttpResponse list_operations(const Call& call);
 HttpResponse get_operation(const Call& call);
-// Throws kCancelled unless the operation still waits for the site's result.
+// Throws kConflict unless the operation still waits for the site's result.
 HttpResponse confirm_running_site(const Call& call);
 HttpResponse cancel_operation(const Call& call);
 

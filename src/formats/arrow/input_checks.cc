@@ -1,5 +1,6 @@
 #include "formats/arrow/input_checks.h"
 
+#include <arrow/util/key_value_metadata.h>
 #include <parquet/exception.h>
 #include <parquet/file_reader.h>
 
@@ -104,6 +105,12 @@ struct ContentOrder {
 };
 
 }  // namespace
+
+std::string read_parquet_metadata(const fs::path& path, const std::string& key) {
+  const auto footer = read_footer(path);
+  if (footer == nullptr || footer->key_value_metadata() == nullptr) return {};
+  return footer->key_value_metadata()->Get(key).ValueOr("");
+}
 
 void check_parquet_summaries(std::span<const fs::path> paths) {
   std::map<fs::path, std::set<fs::path>> summaries;

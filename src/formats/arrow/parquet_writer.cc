@@ -23,7 +23,7 @@
 namespace coreset {
 namespace {
 
-constexpr int kFormatVersion = 5;
+constexpr int kFormatVersion = 6;
 constexpr std::size_t kRowGroupValueCount = std::size_t{1} << 22;
 
 // Adapts OutputFile and OutputObject to Arrow, which expects a status instead of an exception.
@@ -49,11 +49,11 @@ class FileStream final : public arrow::io::OutputStream {
   arrow::Status Close() override { return arrow::Status::OK(); }
   [[nodiscard]] bool closed() const override { return false; }
 
-  void commit(const std::function<void()>& check_before_replacement) {
+  void commit(const std::function<bool()>& should_replace) {
     if (auto* file = std::get_if<OutputFile>(&file_)) {
-      return file->commit(OutputFile::Durability::kSynced, check_before_replacement);
+      return file->commit(OutputFile::Durability::kSynced, should_replace);
     }
-    std::get<OutputObject>(file_).commit(check_before_replacement);
+    std::get<OutputObject>(file_).commit(should_replace);
   }
   void rethrow_failure() const {
     if (failure_) std::rethrow_exception(failure_);
@@ -102,9 +102,9 @@ class TableWriter {
     check_status(writer_->WriteRecordBatch(*records));
   }
 
-  void commit(const std::function<void()>& check_before_replacement = {}) {
+  void commit(const std::function<bool()>& should_replace = {}) {
     check_status(writer_->Close());
-    stream_->commit(check_before_replacement);
+    stream_->commit(should_replace);
   }
 
   void check_status(const arrow::Status& status) const {
@@ -253,8 +253,6 @@ void AssignmentWriter::append_rows(const AssignedRows& rows) {
   table.append_columns(columns);
 }
 
-void AssignmentWriter::commit(const std::function<void()>& check_before_replacement) {
-  state_->table.commit(check_before_replacement);
-}
+void AssignmentWriter::commit(const std::function<bool()>& should_replace) { state_->table.commit(should_replace); }
 
 }  // namespace coreset

@@ -79,8 +79,8 @@ class AssignmentWriter {
   ~AssignmentWriter();
 
   void append_rows(const AssignedRows& rows);
-  // Calls `check_before_replacement`, if set, as late as possible. If it throws, `path` is unchanged.
-  void commit(const std::function<void()>& check_before_replacement = {});
+  // See OutputFile::commit.
+  void commit(const std::function<bool()>& should_replace = {});
 
  private:
   struct State;

@@ -30,9 +30,9 @@ OutputObject::~OutputObject() {
 
 void OutputObject::append_bytes(std::string_view bytes) { check_s3_status(stream_->Write(bytes), "write", uri_); }
 
-void OutputObject::commit(const std::function<void()>& check_before_completion) {
+void OutputObject::commit(const std::function<bool()>& should_replace) {
   check_s3_status(stream_->Flush(), "write", uri_);
-  if (check_before_completion) check_before_completion();
+  if (should_replace && !should_replace()) return;
   check_s3_status(stream_->Close(), "write", uri_);
   stream_.reset();
 }

@@ -20,7 +20,8 @@ class OutputObject {
   OutputObject& operator=(const OutputObject&) = delete;
 
   void append_bytes(std::string_view bytes);
-  void commit(const std::function<void()>& check_before_completion = {});
+  // The call of `should_replace` and the completion are not atomic, since Arrow has no conditional write.
+  void commit(const std::function<bool()>& should_replace = {});
 
  private:
   std::filesystem::path uri_;

@@ -56,10 +56,8 @@ struct IngestOptions {
   std::string key;
   // Refuses the ingest if a later version of the site has changed one of its partitions.
   std::optional<std::uint64_t> if_version;
-  // Both are set for an ingest that several processes may attempt; see proto::Command. By default the ID is random,
-  // and the base is the catalog's index when this attempt starts.
-  std::string command_id;
-  std::optional<std::uint64_t> base_index;
+  // Set if the ingest is an attempt at that operation; see proto::Command.
+  std::string operation_id;
   // The options with which the inputs open their readers.
   ReaderOptions reader;
   std::stop_token stop_token;

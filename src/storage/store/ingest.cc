@@ -77,8 +77,7 @@ class Ingest {
         context_(dataset.get_context()),
         held_(dataset.list_current_headers()),
         command_(make_command(context_.runtime, base_index, options_.key, options_.if_version)) {
-    if (!options_.command_id.empty()) command_.set_command_id(options_.command_id);
-    command_.set_base_index(std::min(base_index, options_.base_index.value_or(base_index)));
+    command_.set_operation_id(options_.operation_id);
     const bool is_unnamed = request.partitions.empty() || options_.should_append;
     report_.is_append = is_unnamed && !options_.should_replace;
     command_.set_is_append(report_.is_append);
@@ -120,8 +119,7 @@ class Ingest {
     send_command();
     while (!report_.outcome.required_name().empty()) {
       rename_append(report_.outcome.required_name());
-      // Another attempt of this command derives the same ID.
-      command_.set_command_id(compute_digest(command_.command_id()));
+      renew_command_id(context_.runtime, command_);
       send_command();
     }
     report_.renames_columns = compute_column_name_checksum(dataset_.get_reply().schema()) != column_name_checksum;
