@@ -149,7 +149,8 @@ class Client:
         **options: Unpack[JobOptions],
     ) -> Job:
         """Starts clustering the newest version of a dataset. `initial_centers` are in the rows' original units."""
-        members = {"series": series, "regions": regions, "excluded_regions": excluded_regions}
+        members: dict[str, Any] = {"series": series, "regions": regions, "excluded_regions": excluded_regions}
+        members["is_key_generated"] = idempotency_key is None
         return self._create_job(
             "/v1/jobs", idempotency_key, k=k, **encode_initial_centers(initial_centers), **members, **options
         )

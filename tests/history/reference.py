@@ -66,19 +66,15 @@ class ReferenceCluster:
             if start_job_id := job.get_results()[0]["report"]["start_job_id"]:
                 request["warm_start_job_id"] = self.job_ids[start_job_id]
         status = self._api.run_job(path, request)
-        had_plan = job.kind == "cluster" and has_plan_source(job.get_results()[0]["report"])
-        while had_plan and status["start_job_id"] != request["warm_start_job_id"]:
-            # The history had deleted the earlier jobs of the chain.
-            self._api.call("DELETE", f"/v1/jobs/{status['start_job_id']}")
-            status = self._api.run_job(path, request)
-        if job.kind == "cluster" and (
-            status["start_job_id"] != request.get("warm_start_job_id")
-            or (not had_plan and status["state"] == "done" and has_plan_source(self._fetch_report(status)))
+        if (
+            job.kind == "cluster"
+            and status["state"] == "done"
+            and not has_plan_source(job.get_results()[0]["report"])
+            and has_plan_source(self._fetch_report(status))
         ):
-            # Likewise, or a purge had ended the inheritance. Here, a deleted `assign` job ends both.
-            deleted_job_id = self._api.run_job(f"/v1/jobs/{request['warm_start_job_id']}/assign", {})["job_id"]
-            request["warm_start_job_id"] = self._api.run_job(f"/v1/jobs/{deleted_job_id}/assign", {})["job_id"]
-            self._api.call("DELETE", f"/v1/jobs/{deleted_job_id}")
+            # A purge had ended the inheritance. Here, an `assign` job passes on the centers without the plan.
+            assign_path = f"/v1/jobs/{request['warm_start_job_id']}/assign"
+            request["warm_start_job_id"] = self._api.run_job(assign_path, {})["job_id"]
             status = self._api.run_job(path, request)
         if job.kind == "cluster" and status["state"] == "done" and status["result"]["reuse"]["row_count"]:
             status = self._api.run_job(f"/v1/jobs/{status['job_id']}/rerun", {})  # A rerun uses no cached rows.

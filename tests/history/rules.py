@@ -272,20 +272,12 @@ def check_pinned_version(model: Model, job: Job, record: Json) -> Iterator[Viola
 
 
 def check_start_job(model: Model, job: Job) -> Iterator[Violation]:
-    """A warm start uses the last stored job of its chain that included all of its sites, or else the named one."""
-    if not (job.get_results() and job.parameters.get("warm_start_job_id")) or job.get_parent_job_id():
+    """A warm start uses the named job, whichever sites either excludes."""
+    expected_job_id = job.parameters.get("warm_start_job_id")
+    if not (job.get_results() and expected_job_id) or job.get_parent_job_id():
         return
-    expected = named = model.jobs[job.parameters["warm_start_job_id"]]
-    candidate: Job | None = named
-    while candidate and candidate.parameters["k"] == named.parameters["k"]:
-        if candidate.deletion and candidate.deletion.end < job.submit.start:
-            break
-        if set(candidate.parameters["excluded_sites"]) <= set(job.parameters["excluded_sites"]):
-            expected = candidate
-            break
-        candidate = model.jobs.get(candidate.get_results()[0]["report"]["start_job_id"])
-    if (start_job_id := job.get_results()[0]["report"]["start_job_id"]) != expected.job_id:
-        yield Violation("start_job", f"start_job_id={start_job_id}, expected {expected.job_id}")
+    if (start_job_id := job.get_results()[0]["report"]["start_job_id"]) != expected_job_id:
+        yield Violation("start_job", f"start_job_id={start_job_id}, expected {expected_job_id}")
 
 
 def check_unchanged_centers(model: Model, job: Job) -> Iterator[Violation]:

@@ -1,4 +1,4 @@
-"""A warm start goes back only to a job that included the returning site."""
+"""A warm start keeps the segments of the named job when a site is added."""
 
 import numpy as np
 from fleet import make_rows

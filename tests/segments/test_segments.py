@@ -146,17 +146,27 @@ def test_recluster_keeps_the_segment_ids_of_its_warm_start(fleet, rows):
 
 
 @pytest.mark.parametrize("starts_from_assign_job", [False, True])
-def test_site_that_returns_after_an_exclusion_keeps_its_segments(fleet, starts_from_assign_job):
+def test_site_that_returns_after_an_exclusion_regains_its_segments(fleet, starts_from_assign_job):
+    def locate_centers(job_id):
+        """Returns the index of the mean at each center."""
+        distances = np.linalg.norm(fleet.client.fetch_centers(job_id)[:, None] - means, axis=2)
+        assert distances.min(axis=1).max() < 5
+        return distances.argmin(axis=1)
+
+    means = 100 * make_rows(9)
     for index, site in enumerate(Fleet.SITES):
-        fleet.ingest_rows(site, make_rows(300, index) + 20 * index)
-    first_id = job_id = fleet.run_job(9)["job_id"]
+        fleet.ingest_rows(site, np.tile(means[3 * index : 3 * index + 3], (100, 1)) + make_rows(300, index))
+    job_id = fleet.run_job(9)["job_id"]
     for _ in range(2):
         job_id = fleet.run_job(9, excluded_sites=[C], warm_start_job_id=job_id)["job_id"]
+    previous_means = locate_centers(job_id)
     if starts_from_assign_job:
         job_id = fleet.finish_job(fleet.client.assign_labels(job_id))["job_id"]
     report = fleet.run_job(9, warm_start_job_id=job_id)
-    assert report["start_job_id"] == first_id
-    np.testing.assert_array_equal(fleet.client.fetch_centers(report["job_id"]), fleet.client.fetch_centers(first_id))
+    assert report["start_job_id"] == job_id
+    new_means = locate_centers(report["job_id"])
+    assert sorted(new_means) == list(range(9))
+    assert report["drift"]["relocated_ids"] == np.flatnonzero(new_means != previous_means).tolist()
 
 
 def test_retirement_of_an_excluded_site_keeps_the_segments_of_the_last_job(fleet):

@@ -137,6 +137,7 @@ const CommandRegistration kSubmit("submit", [](CLI::App& command) {
   command.callback([options] {
     Json body = options->job.encode_parameters();
     body.update({{"series", encode_name(options->series)},
+                 {"is_key_generated", options->idempotency_key.empty()},
                  {"regions", options->regions},
                  {"excluded_regions", options->excluded_regions}});
     create_job("/v1/jobs", std::move(body), *options);

@@ -128,7 +128,6 @@ proto::JobRecord make_rerun_record(const ClusterConfig& config, const CatalogSta
   if (source.specification().parameters().kind() != proto::JOB_KIND_RECLUSTER) {
     update_regions(config, state.get_dataset(source.specification().parameters().dataset()), true, record);
   }
-  record.set_start_job_id(source.start_job_id());
   // An abandoned plan leaves no trace in the result, and a rerun would have to transfer all of its rows.
   if (source.result().plan().is_inherited()) record.set_plan_source_job_id(source.plan_source_job_id());
   record.mutable_original()->set_job_id(source.specification().job_id());
@@ -198,40 +197,6 @@ proto::JobRecord make_recluster_record(const proto::JobRecord& source, const Rec
   check_argument(options.k <= source_parameters.k(), "cannot nest the segments of job_id={}: k={}, expected at most {}",
                  source.specification().job_id(), options.k, source_parameters.k());
   return record;
-}
-
-std::string choose_start_job(JobStore& store, const proto::JobRecord& record, const proto::JobRecord& source) {
-  const auto is_included = [&](const std::string& site) {
-    return std::ranges::any_of(record.specification().regions(), [&](const proto::Region& region) {
-      return std::ranges::contains(region.sites(), site);
-    });
-  };
-  // Each job of the chain with the sites of `record` that it excluded, newest first.
-  std::vector<std::pair<std::string, std::vector<std::string>>> chain;
-  std::set<std::string> clustered_sites;
-  std::string start_job_id = source.specification().job_id();
-  for (proto::JobRecord job = source;
-       !job.is_deleted() && job.result().center_count() == source.result().center_count();) {
-    const proto::JobParameters parameters = job.specification().parameters();
-    if (parameters.kind() == proto::JOB_KIND_ASSIGN) {
-      job = store.get_job(parameters.source_job_id());  // It has the same centers.
-      continue;
-    }
-    for (const proto::SiteVersion& version : job.versions().versions()) {
-      if (version.row_count() > 0) clustered_sites.insert(version.site());
-    }
-    chain.emplace_back(start_job_id,
-                       parameters.excluded_sites() | std::views::filter(is_included) | std::ranges::to<std::vector>());
-    start_job_id = get_start_job_id(job);
-    if (chain.back().second.empty() || start_job_id.empty()) break;
-    job = store.get_job(start_job_id);
-  }
-  // No job has the segments of a site that was added later.
-  const auto is_clustered = [&](const std::string& site) { return clustered_sites.contains(site); };
-  for (const auto& [job_id, excluded_sites] : chain) {
-    if (std::ranges::none_of(excluded_sites, is_clustered)) return job_id;
-  }
-  return source.specification().job_id();
 }
 
 void check_same_features(std::string_view operation, const proto::JobRecord& record, const proto::JobRecord& source) {

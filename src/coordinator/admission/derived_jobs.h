@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "api/job_parameters.h"
-#include "job_store/job_store.h"
+#include "proto/job_record.pb.h"
 #include "rpc/cluster_config.h"
 
 // The rules for jobs that build on a done job. Each function throws kConflict if `source` is not done, and
@@ -44,12 +44,6 @@ struct ReclusterOptions {
 [[nodiscard]] proto::JobRecord make_assign_record(const ClusterConfig& config, const CatalogState& state,
                                                   const proto::JobRecord& source, const AssignOptions& options);
 [[nodiscard]] proto::JobRecord make_recluster_record(const proto::JobRecord& source, const ReclusterOptions& options);
-
-// Centers drift away from the segments of an excluded site. If `source` excluded a site that `record` includes, returns
-// the last stored job of its chain of warm starts that had its rows. Otherwise, or if there is none, returns its own
-// ID.
-[[nodiscard]] std::string choose_start_job(JobStore& store, const proto::JobRecord& record,
-                                           const proto::JobRecord& source);
 
 // Checks that the rows of both jobs have the same columns and units, as far as those of `record` are known yet.
 // `operation` completes "cannot ... job_id".

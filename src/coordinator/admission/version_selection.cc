@@ -65,14 +65,25 @@ void check_files_distinct(const DatasetCatalog& catalog, const proto::VersionLis
   }
 }
 
+// A site whose names differ from the others' is late, so all sites' names are checked together.
+void check_bounds(const DatasetCatalog& catalog, const proto::JobSpecification& specification) {
+  std::vector<std::string_view> names;
+  for (const proto::Region& region : specification.regions()) {
+    for (const std::string& site_name : region.sites()) {
+      const SiteState* site = find_site(catalog, site_name);
+      if (site != nullptr)
+        names.append_range(site->list_current_partitions() | std::views::transform(&PartitionState::get_name));
+    }
+  }
+  check_range_is_unambiguous(names, specification.parameters().first_partition(),
+                             specification.parameters().last_partition());
+}
+
 }  // namespace
 
 std::vector<const PartitionState*> select_partitions(const SiteState& site, std::string_view first,
                                                      std::string_view last) {
   std::vector<const PartitionState*> partitions = site.list_current_partitions();
-  check_range_is_unambiguous(
-      std::vector<std::string_view>(std::from_range, partitions | std::views::transform(&PartitionState::get_name)),
-      first, last);
   std::erase_if(partitions, [&](const PartitionState* partition) {
     return !is_partition_in_range(partition->get_name(), first, last);
   });
@@ -82,6 +93,7 @@ std::vector<const PartitionState*> select_partitions(const SiteState& site, std:
 VersionSelection select_versions(const ClusterConfig& config, const DatasetCatalog& catalog,
                                  const proto::JobSpecification& specification, const ClusteredRows& source) {
   check_sites_covered(catalog, specification);
+  check_bounds(catalog, specification);
   const proto::JobParameters& parameters = specification.parameters();
   proto::VersionList versions;
   for (const proto::Region& region : specification.regions()) {

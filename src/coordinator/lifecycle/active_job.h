@@ -2,12 +2,14 @@
 
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <stop_token>
 
 #include "algorithm/budget/budget.h"
 #include "coordinator/admission/job_admission.h"
 #include "coordinator/lifecycle/stored_job_context.h"
 #include "coordinator/steps/job_runner.h"
+#include "proto/catalog_entry.pb.h"
 
 namespace coreset {
 
@@ -47,6 +49,14 @@ struct ActiveJob {
   // Signaled when the job is cancelled or the life cycle stops.
   std::stop_source stop_source;
   StoredJobContext context;
+
+  struct Ending {
+    proto::JobEnd end;
+    proto::JobProgress progress;
+  };
+  // Set before the end is sent to the catalog. The job then takes no other final state. Guarded by JobLifecycle's lock
+  // of writes.
+  std::optional<Ending> ending;
 
   // The lock of JobLifecycle::lock_active_jobs guards these fields.
   proto::JobRecord record;

@@ -9,6 +9,7 @@
 #include "catalog/commands/catalog_plans.h"
 #include "catalog/state/catalog_queries.h"
 #include "coordinator/admission/site_location.h"
+#include "coordinator/lifecycle/job_pinning.h"
 
 namespace coreset {
 namespace {
@@ -29,7 +30,8 @@ std::size_t count_revoked_partitions(const DatasetCatalog& catalog) {
 // A job that ended under an earlier release may have no pin.
 bool may_have_purged_rows(const CatalogState& state, const std::string& job_id) {
   const JobPin* pin = state.find_job(job_id);
-  return pin == nullptr || std::ranges::any_of(pin->selections, [](const JobPin::Selection& selection) {
+  return pin == nullptr || pin->dataset.empty() ||
+         std::ranges::any_of(pin->selections, [](const JobPin::Selection& selection) {
            return std::ranges::any_of(selection.site->list_partitions(*selection.runs), &PartitionState::is_purged);
          });
 }
@@ -92,16 +94,13 @@ CatalogOperations::CatalogOperations(const ClusterConfig& config, CatalogLeader&
       runtime_(runtime) {}
 
 void CatalogOperations::recover_jobs() {
-  jobs_.lifecycle.load_jobs();
+  apply_job_changes();
   const std::set<std::string> stored_job_ids = store_.list_job_ids();
-  std::vector<std::string> deleted_job_ids;
   std::vector<proto::JobRecord> lost_jobs;
   for (const auto state = catalog_.read_state(); const JobPin& pin : state->get_jobs() | std::views::values) {
-    const bool is_stored = stored_job_ids.contains(pin.job_id);
-    if (pin.is_deleted && is_stored) deleted_job_ids.push_back(pin.job_id);
-    if (!pin.is_deleted && !is_stored) lost_jobs.push_back(make_lost_record(pin));
+    if (pin.dataset.empty() || pin.is_deleted || stored_job_ids.contains(pin.job_id)) continue;
+    lost_jobs.push_back(make_lost_record(pin));
   }
-  for (const std::string& job_id : deleted_job_ids) jobs_.deleter.mark_job_deleted(job_id);
   std::ranges::sort(lost_jobs, {}, &proto::JobRecord::submit_unix_ms);
   // Their pins last for the retention period, since a newer backup may still be restored.
   for (const proto::JobRecord& record : lost_jobs) {
@@ -114,6 +113,11 @@ void CatalogOperations::recover_jobs() {
   }
   for (const std::string& dataset : datasets) refuse_jobs_with_dead_partitions(jobs_.lifecycle, catalog_, dataset);
   enforce_all_revocations();
+}
+
+void CatalogOperations::apply_job_changes() {
+  jobs_.lifecycle.apply_job_ends();
+  jobs_.deleter.apply_deletions();
 }
 
 proto::CatalogReply CatalogOperations::handle_request(const std::string& dataset, const std::string& site,
@@ -176,9 +180,7 @@ std::vector<std::string> CatalogOperations::delete_dataset(const std::string& da
   spdlog::warn("an operator deleted dataset={} (delete_jobs={})", dataset, should_delete_jobs);
   // A job that has pinned the rows meanwhile is refused.
   enforce_revocations(dataset);
-  for (const std::string& job_id : job_ids) {
-    if (should_delete_jobs) jobs_.deleter.mark_job_deleted(job_id);
-  }
+  apply_job_changes();
   jobs_.deleter.request_purge();
   jobs_.deleter.purge_deleted_jobs();
   jobs_.cache_notifier.wait_for_relays();
@@ -239,11 +241,7 @@ void CatalogOperations::release_expired_jobs() {
     return finish_unix_times_.at(job_id) > expiry_unix_time;
   });
   if (job_ids.empty()) return;
-  catalog_.commit_entry([&](const CatalogState& state) {
-    proto::CatalogEntry entry;
-    for (const std::string& job_id : job_ids) entry.MergeFrom(plan_job_release(state, job_id));
-    return entry;
-  });
+  release_pins(jobs_.context, job_ids, plan_job_release);
   for (const std::string& job_id : job_ids) finish_unix_times_.erase(job_id);
 }
 
@@ -254,6 +252,7 @@ void CatalogOperations::maintain_jobs(const std::stop_token& stop_token) {
     try {
       jobs_.cache_notifier.start_calls();
       if (const std::uint64_t index = catalog_.read_state()->get_index(); index != enforced_index) {
+        apply_job_changes();
         enforce_all_revocations();
         enforced_index = index;
       }

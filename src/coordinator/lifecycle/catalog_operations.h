@@ -19,9 +19,9 @@ class CatalogOperations {
   CatalogOperations(const ClusterConfig& config, CatalogLeader& catalog, JobStore& store, JobServices& jobs,
                     Runtime& runtime);
 
-  // Loads the jobs, and repeats in the job store what the log has and a restore may have undone: it deletes jobs,
-  // refuses those whose partitions are dead, erases purged rows from the cache, and stores a failed job for each pin
-  // without a record. Call it before the leader serves.
+  // Loads the jobs, and repeats in the job store what the log has and a restore may have undone: it ends and deletes
+  // jobs, refuses those whose partitions are dead, erases purged rows from the cache, and stores a failed job for each
+  // pin without a record. Call it before the leader serves.
   void recover_jobs();
 
   // See CatalogLeader::handle_request. After a purge, the outcome has affected_job_ids, and relays among
@@ -35,6 +35,8 @@ class CatalogOperations {
   // stored jobs. Idempotent. Throws kConflict while one of them is unfinished, and kNotFound for an unknown dataset.
   std::vector<std::string> delete_dataset(const std::string& dataset, bool should_delete_jobs);
 
+  // Stores the ends and deletions of jobs that the log has.
+  void apply_job_changes();
   // Commits a release of each ended job whose retention_days have passed. Not thread-safe.
   void release_expired_jobs();
   // Calls that periodically, follows the entries that commit after their request has failed, tells the caches of

@@ -38,6 +38,10 @@ class CatalogOperationsTest : public JobLifecycleTest {
     return job_id;
   }
 
+  std::string submit_series_job() {
+    return jobs->submitter.submit_job(make_parameters(), "", nullptr, {}, "nightly").specification().job_id();
+  }
+
   // Returns a cancelled job that has cached rows.
   std::string cache_rows() {
     std::string job_id = queue_job();
@@ -155,13 +159,124 @@ TEST_F(CatalogOperationsTest, JobThatWasPinningInABackupRunsAgainOnItsPin) {
   EXPECT_EQ(encode_report(record).at("versions"), encode_report(expected).at("versions"));
 }
 
-TEST_F(CatalogOperationsTest, JobThatWasCancelledAfterABackupIsRefused) {
-  const std::string job_id = queue_job();
+TEST_F(CatalogOperationsTest, JobsThatEndedAfterABackupKeepTheirEnds) {
+  proto::JobParameters late_parameters = make_parameters();
+  late_parameters.set_last_partition("late");
+  const std::vector job_ids{queue_job(), submit_job(), submit_job(late_parameters)};
   back_up_store();
-  jobs->lifecycle.cancel_job(job_id);
+  jobs->lifecycle.cancel_job(job_ids[0]);
+  jobs->lifecycle.cancel_job(job_ids[1]);
+  jobs->scheduler.advance_job(job_ids[2]);
+  const auto describe_ends = [&] {
+    return std::vector(std::from_range, job_ids | std::views::transform([&](const std::string& job_id) {
+                                          const proto::JobRecord job = jobs->lifecycle.get_job(job_id);
+                                          return std::tuple(get_state(job_id), job.error_message(),
+                                                            job.finish_unix_ms());
+                                        }));
+  };
+  const auto expected_ends = describe_ends();
+  ASSERT_EQ(get_state(job_ids[2]), "refused");
+  // No job has been released yet.
+  restore_store();
+  EXPECT_EQ(describe_ends(), expected_ends);
+}
+
+TEST_F(CatalogOperationsTest, JobThatIsRefusedWithoutAQuorumKeepsNoPinThatCommitsLater) {
+  const std::string job_id = submit_job();
+  back_up_store();
+  log.set_quorum(false);
   run_jobs();
+  ASSERT_EQ(get_state(job_id), "refused");
+  log.set_quorum(true);
+  run_jobs();
+  EXPECT_EQ(count_pins(), 0);
   restore_store();
   EXPECT_EQ(get_state(job_id), "refused");
+}
+
+TEST_F(CatalogOperationsTest, CancellationThatOnlyTheCatalogHasKeepsTheJobFromItsResult) {
+  const std::string job_id = queue_job();
+  database.before_write = [] { throw Error(ErrorCode::kUnavailable, "injected fault"); };
+  EXPECT_THAT([&] { jobs->lifecycle.cancel_job(job_id); }, throws_error(ErrorCode::kUnavailable, "injected fault"));
+  database.before_write = nullptr;
+  run_jobs();
+  EXPECT_EQ(get_state(job_id), "cancelled");
+}
+
+TEST_F(CatalogOperationsTest, DeletionThatCommitsAfterItsRequestHasFailedIsApplied) {
+  const std::string job_id = run_job().specification().job_id();
+  log.set_quorum(false);
+  EXPECT_THAT([&] { jobs->deleter.delete_job(job_id); }, throws_error(ErrorCode::kUnavailable, "no quorum"));
+  operations->apply_job_changes();
+  EXPECT_EQ(get_state(job_id), "done");
+  log.set_quorum(true);
+  EXPECT_THAT([&] { jobs->submitter.rerun_job(job_id, ""); }, throws_error(ErrorCode::kNotFound, "was deleted"));
+  operations->apply_job_changes();
+  EXPECT_THAT([&] { get_state(job_id); }, throws_error(ErrorCode::kNotFound, "was deleted"));
+  jobs->deleter.purge_deleted_jobs();
+  run_jobs();
+  EXPECT_THAT(store->list_blob_keys(job_id), IsEmpty());
+}
+
+TEST_F(CatalogOperationsTest, AcceptedJobsKeepTheirRowsWhenTheSourceIsDeletedOrExpires) {
+  config.limits.retention_days = 1;
+  proto::JobParameters parameters = make_parameters();
+  parameters.set_allow_empty_sites(true);
+  for (const bool is_deleted : {true, false}) {
+    const std::string name = is_deleted ? "first" : "second";
+    cluster.ingest_rows("west/0", is_deleted ? 7 : 8, name);
+    const proto::JobRecord source = run_job(parameters);
+    const std::string& source_id = source.specification().job_id();
+    cluster.drop_partition("west/0", name, false);
+    const std::array accepted_jobs{jobs->submitter.rerun_job(source_id, ""),
+                                   jobs->submitter.submit_assign_job(source_id, {.site_timeout_seconds = 20}, "")};
+    if (is_deleted) {
+      jobs->deleter.delete_job(source_id);
+    } else {
+      runtime.sleep_for(std::chrono::days(2), {});
+      operations->release_expired_jobs();
+    }
+    ASSERT_TRUE(catalog->read_state()->find_job(source_id)->is_released);
+    cluster.synchronize_site("west/0");
+    restart_coordinator();
+    run_jobs();
+    for (const proto::JobRecord& accepted : accepted_jobs) {
+      const proto::JobRecord job = jobs->lifecycle.get_job(accepted.specification().job_id());
+      EXPECT_EQ(job.result().point_count(), source.result().point_count()) << job.error_message();
+    }
+  }
+}
+
+TEST_F(CatalogOperationsTest, NoJobIsAcceptedWhileThePinOfItsSourceIsBeingReleased) {
+  const std::string job_id = run_job().specification().job_id();
+  jobs->lifecycle.run_pin_release({job_id}, [&](const auto& /*readers*/) {
+    EXPECT_THAT([&] { jobs->submitter.rerun_job(job_id, ""); }, throws_error(ErrorCode::kUnavailable, job_id));
+  });
+  EXPECT_NO_THROW(jobs->submitter.rerun_job(job_id, ""));
+}
+
+TEST_F(CatalogOperationsTest, JobOfAnotherJobStoreDoesNotFollowLaterJobsOfItsSeries) {
+  const std::string earlier_id = submit_series_job();
+  back_up_store();
+  execute_statements({"DELETE FROM jobs"});
+  restart_coordinator();
+  const std::string later_id = submit_series_job();
+  run_jobs();
+  restore_store();
+  run_jobs();
+  EXPECT_THAT(jobs->lifecycle.get_job(earlier_id).error_message(), HasSubstr("has continued"));
+  EXPECT_THAT([&] { submit_series_job(); }, throws_error(ErrorCode::kNotFound, later_id));
+}
+
+TEST_F(CatalogOperationsTest, SeriesContinuesAfterARestoreThatLostOnlyACancelledJob) {
+  const std::string done_id = submit_series_job();
+  run_jobs();
+  back_up_store();
+  const std::string cancelled_id = submit_series_job();
+  jobs->scheduler.advance_job(cancelled_id);
+  jobs->lifecycle.cancel_job(cancelled_id);
+  restore_store();
+  EXPECT_EQ(get_start_job_id(jobs->lifecycle.get_job(submit_series_job())), done_id);
 }
 
 TEST_F(CatalogOperationsTest, NotifierRepeatsItsCallUntilTheHolderHasConfirmed) {

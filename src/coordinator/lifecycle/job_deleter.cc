@@ -4,10 +4,13 @@
 
 #include <algorithm>
 #include <boost/scope/scope_fail.hpp>
+#include <ranges>
+#include <set>
 
 #include "api/job_json.h"
 #include "catalog/commands/catalog_plans.h"
 #include "coordinator/lifecycle/job_dependents.h"
+#include "coordinator/lifecycle/job_pinning.h"
 #include "coordinator/lifecycle/job_series.h"
 
 namespace coreset {
@@ -33,10 +36,10 @@ std::vector<std::string> JobDeleter::delete_job(const std::string& job_id) {
     throw Error(ErrorCode::kConflict, "cannot delete job_id={}: state={}, expected a final state; cancel it first",
                 job_id, get_state_name(state));
   }
-  leader_.catalog.commit_entry([&](const CatalogState& state) { return plan_job_deletion(state, job_id); });
+  release_pins(leader_, {job_id}, plan_job_deletion);
   const std::scoped_lock lock(mutex_);
   const boost::scope::scope_fail repeat_purge([&] { needs_purge_ = true; });
-  store_deletion(leader_.lifecycle.get_record(job_id));
+  apply_deletions_locked();
   return purge_deleted_jobs_locked()[job_id];
 }
 
@@ -60,16 +63,37 @@ void JobDeleter::delete_expired_jobs() {
   }
 }
 
-void JobDeleter::mark_job_deleted(const std::string& job_id) {
+void JobDeleter::apply_deletions() {
   const std::scoped_lock lock(mutex_);
-  // A new leader repeats every deletion of the catalog.
-  if (const auto index = leader_.lifecycle.lock_partial_job_index(); const JobSummary* job = index->find_job(job_id)) {
-    if (job->is_deleted) return;
+  apply_deletions_locked();
+}
+
+void JobDeleter::apply_deletions_locked() {
+  std::vector<std::string> job_ids;
+  for (const auto state = leader_.catalog.read_state();
+       const JobPin* job : state->get_deleted_jobs() | std::views::drop(applied_deletion_count_)) {
+    job_ids.push_back(job->job_id);
   }
-  const proto::JobRecord record = leader_.lifecycle.get_record(job_id);
-  if (record.is_deleted()) return;
-  needs_purge_ = true;
-  store_deletion(record);
+  if (job_ids.empty()) return;
+  const std::size_t deletion_count = applied_deletion_count_ + job_ids.size();
+  // A new leader sees every deletion of the catalog, so it must not read a record for each.
+  bool has_unindexed_job = false;
+  auto index = leader_.lifecycle.lock_partial_job_index();
+  std::erase_if(job_ids, [&](const std::string& job_id) {
+    const JobSummary* job = index->find_job(job_id);
+    has_unindexed_job |= job == nullptr;
+    return job != nullptr && job->is_deleted;
+  });
+  index.unlock();
+  if (has_unindexed_job) {
+    const std::set<std::string> stored_job_ids = leader_.store.list_job_ids();
+    std::erase_if(job_ids, [&](const std::string& job_id) { return !stored_job_ids.contains(job_id); });
+  }
+  for (const std::string& job_id : job_ids) {
+    needs_purge_ = true;
+    store_deletion(leader_.lifecycle.get_record(job_id));
+  }
+  applied_deletion_count_ = deletion_count;
 }
 
 void JobDeleter::store_deletion(const proto::JobRecord& record) {

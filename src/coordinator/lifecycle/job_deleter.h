@@ -24,8 +24,10 @@ class JobDeleter {
   // which no remaining job depends: its next release removes its blobs and labels. Returns the jobs that still depend
   // on this one, newest first. Idempotent. Throws kConflict unless the job's state is final.
   std::vector<std::string> delete_job(const std::string& job_id);
-  // Repeats a deletion that the catalog has, and cancels the job if a restore has returned it unfinished.
-  void mark_job_deleted(const std::string& job_id);
+  // Stores each deletion that the catalog has and the job store lacks, and cancels a job that a restore has returned
+  // unfinished. Nothing else deletes a record, so call it periodically: an entry may commit after its request has
+  // failed.
+  void apply_deletions();
   // Deletes the jobs whose delete_after_seconds have passed. Call it periodically: it searches the jobs only at first
   // and when a job is due. Logs the store's errors.
   void delete_expired_jobs();
@@ -36,7 +38,8 @@ class JobDeleter {
   void request_purge() { needs_purge_ = true; }
 
  private:
-  // Requires mutex_.
+  // Both require mutex_.
+  void apply_deletions_locked();
   void store_deletion(const proto::JobRecord& record);
   // Requires mutex_. Returns the result of find_dependents_of_deleted_jobs.
   std::map<std::string, std::vector<std::string>> purge_deleted_jobs_locked();
@@ -47,6 +50,8 @@ class JobDeleter {
   Guarded<Milliseconds> next_expiry_time_;
   // Held during a deletion. Taken before the locks of JobLifecycle.
   std::mutex mutex_;
+  // The job store has this many of the catalog's deletions. Guarded by mutex_.
+  std::size_t applied_deletion_count_ = 0;
 };
 
 }  // namespace coreset

@@ -107,11 +107,9 @@ TEST_F(JobDeletionTest, JobSubmittedDuringTheSearchForDependentsKeepsItsSource) 
   // Only a leader's first search reads the job store.
   restart_coordinator();
   proto::JobRecord rerun;
-  database.after_write = [&] {
-    database.after_next_read = [&] {
-      database.after_write = nullptr;
-      rerun = jobs->submitter.rerun_job(warm_id, "");
-    };
+  // The deletion reads its job's record, and then the outlines.
+  database.after_next_read = [&] {
+    database.after_next_read = [&] { rerun = jobs->submitter.rerun_job(warm_id, ""); };
   };
   const std::vector<std::string> dependent_ids = jobs->deleter.delete_job(source_id);
   EXPECT_THAT(dependent_ids, ElementsAre(rerun.specification().job_id(), warm_id));

@@ -3,8 +3,10 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <boost/scope/scope_exit.hpp>
 
 #include "api/job_json.h"
+#include "catalog/commands/catalog_plans.h"
 #include "coordinator/admission/job_admission.h"
 #include "coordinator/lifecycle/active_job.h"
 #include "rpc/node_name.h"
@@ -41,8 +43,13 @@ void check_same_request(const proto::JobRecord& stored, const proto::JobRecord& 
 
 }  // namespace
 
-JobLifecycle::JobLifecycle(JobStore& store, Runtime& runtime, RecordObserver on_record, std::function<void()> on_change)
-    : store_(store), runtime_(runtime), on_record_(std::move(on_record)), on_change_(std::move(on_change)) {}
+JobLifecycle::JobLifecycle(JobStore& store, CatalogLeader& catalog, Runtime& runtime, RecordObserver on_record,
+                           std::function<void()> on_change)
+    : store_(store),
+      catalog_(catalog),
+      runtime_(runtime),
+      on_record_(std::move(on_record)),
+      on_change_(std::move(on_change)) {}
 
 void JobLifecycle::load_jobs() {
   if (!needs_reload_) return;
@@ -132,6 +139,10 @@ proto::JobRecord JobLifecycle::insert_job(proto::JobRecord record, const std::st
     return write_record([&] { return *earlier; });
   }
   check_new_job(record);
+  if (releasing_job_ids_.lock()->contains(record.source_pin_job_id())) {
+    throw Error(ErrorCode::kUnavailable, "the pin of job_id={} is being released; repeat the request",
+                record.source_pin_job_id());
+  }
   // Random, so that a restored job store cannot repeat an ID that the catalog has.
   record.mutable_specification()->set_job_id(fmt::format("{:016x}", runtime_.generate_identifier()));
   record.set_state(proto::JOB_STATE_PINNING);
@@ -156,16 +167,11 @@ proto::JobRecord JobLifecycle::update_active_job(ActiveJob& job, const RecordUpd
   proto::JobRecord record;
   job.context.retry_operation([&] {
     record = update_job(job.job_id, [&](proto::JobRecord& stored) {
+      store_ending(job, stored);
       if (!is_final_state(stored.state())) modify(stored);
     });
   });
   return record;
-}
-
-void JobLifecycle::set_error(proto::JobRecord& record, const Error& error, const proto::JobProgress& progress) {
-  set_final_state(record, select_final_state(error.get_code()), progress);
-  record.set_error_code(std::to_underlying(error.get_code()));
-  record.set_error_message(error.what());
 }
 
 void JobLifecycle::set_final_state(proto::JobRecord& record, proto::JobState state,
@@ -179,16 +185,77 @@ void JobLifecycle::set_final_state(proto::JobRecord& record, proto::JobState sta
   }
 }
 
-proto::JobRecord JobLifecycle::cancel_job(const std::string& job_id) {
-  proto::JobRecord record = get_job(job_id);
-  if (!is_final_state(record.state())) {
-    record = update_job(job_id, [&](proto::JobRecord& stored) {
-      if (is_final_state(stored.state())) return;
-      set_final_state(stored, proto::JOB_STATE_CANCELLED, record.progress());
-      stored.set_error_code(std::to_underlying(ErrorCode::kCancelled));
-      stored.set_error_message("cancelled by a client");
-    });
+proto::JobEnd JobLifecycle::make_job_end(proto::JobState state, const Error& error) const {
+  proto::JobEnd end;
+  end.set_state(state);
+  end.set_finish_unix_ms(runtime_.get_unix_time().count());
+  end.set_error_code(std::to_underlying(error.get_code()));
+  end.set_error_message(error.what());
+  return end;
+}
+
+void JobLifecycle::store_ending(const ActiveJob& job, proto::JobRecord& record) {
+  if (!job.ending || is_final_state(record.state())) return;
+  const proto::JobEnd& end = job.ending->end;
+  set_final_state(record, end.state(), job.ending->progress);
+  record.set_finish_unix_ms(end.finish_unix_ms());
+  record.set_error_code(end.error_code());
+  record.set_error_message(end.error_message());
+}
+
+void JobLifecycle::end_job(const std::string& job_id, const proto::JobEnd& end) {
+  std::shared_ptr<ActiveJob> job;
+  {
+    const std::scoped_lock lock(write_mutex_);
+    load_jobs_locked();
+    // Only a holder of write_mutex_ changes jobs_ or a record.
+    const auto entry = jobs_.find(job_id);
+    if (entry == jobs_.end() || is_final_state(entry->second->record.state())) return;
+    job = entry->second;
+    if (!job->ending) job->ending = {end, job->get_progress()};
   }
+  try {
+    commit_job_end(job_id, job->ending->end);
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::kUnavailable && error.get_code() != ErrorCode::kResourceExhausted) throw;
+    spdlog::warn("cannot yet commit the end of job_id={}: {}", job_id, error.what());
+  }
+  update_job(job_id, [&](proto::JobRecord& stored) { store_ending(*job, stored); });
+}
+
+void JobLifecycle::commit_job_end(const std::string& job_id, const proto::JobEnd& end) {
+  const auto plan_end = [&](const CatalogState& state) { return plan_job_end(state, job_id, end); };
+  if (const bool is_committed = plan_end(*catalog_.read_state()).job_changes().empty(); is_committed) return;
+  catalog_.commit_entry(plan_end);
+}
+
+void JobLifecycle::commit_job_end(const proto::JobRecord& record) {
+  if (record.state() <= proto::JOB_STATE_DONE) return;
+  proto::JobEnd end;
+  end.set_state(record.state());
+  end.set_finish_unix_ms(record.finish_unix_ms());
+  end.set_error_code(record.error_code());
+  end.set_error_message(record.error_message());
+  commit_job_end(record.specification().job_id(), end);
+}
+
+void JobLifecycle::apply_job_ends() {
+  load_jobs();
+  for (const auto& job : list_unfinished_jobs()) {
+    auto state = catalog_.read_state();
+    const JobPin* pin = state->find_job(job->job_id);
+    if (pin == nullptr || !pin->end) continue;
+    const proto::JobEnd end = *pin->end;
+    state.unlock();
+    end_job(job->job_id, end);
+  }
+}
+
+proto::JobRecord JobLifecycle::cancel_job(const std::string& job_id) {
+  if (!is_final_state(get_job(job_id).state())) {
+    end_job(job_id, make_job_end(proto::JOB_STATE_CANCELLED, Error(ErrorCode::kCancelled, "cancelled by a client")));
+  }
+  proto::JobRecord record = get_record(job_id);
   if (record.state() != proto::JOB_STATE_CANCELLED) {
     throw Error(ErrorCode::kConflict, "cannot cancel job_id={}: state={} is final", job_id,
                 get_state_name(record.state()));
@@ -196,27 +263,50 @@ proto::JobRecord JobLifecycle::cancel_job(const std::string& job_id) {
   return record;
 }
 
+void JobLifecycle::fail_job(ActiveJob& job, const Error& error) {
+  const proto::JobEnd end = make_job_end(select_final_state(error.get_code()), error);
+  job.context.retry_operation([&] { end_job(job.job_id, end); });
+}
+
+std::vector<std::shared_ptr<ActiveJob>> JobLifecycle::list_unfinished_jobs() const {
+  const auto is_unfinished = [](const auto& job) { return !is_final_state(job->record.state()); };
+  const std::scoped_lock lock(mutex_);
+  return {std::from_range, jobs_ | std::views::values | std::views::filter(is_unfinished)};
+}
+
 void JobLifecycle::check_unfinished_jobs(const std::function<void(const proto::JobRecord&)>& check_job) {
   const std::scoped_lock lock(write_mutex_);
   load_jobs_locked();
-  std::unique_lock jobs_lock(mutex_);
-  const auto jobs = jobs_;
-  jobs_lock.unlock();
-  for (const auto& [job_id, job] : jobs) {
-    // Only a holder of write_mutex_ changes a record.
-    const proto::JobRecord& record = job->record;
-    if (is_final_state(record.state())) continue;
+  for (const auto& job : list_unfinished_jobs()) {
     try {
-      check_job(record);
+      // Only a holder of write_mutex_ changes a record.
+      check_job(job->record);
     } catch (const Error& error) {
-      const proto::JobProgress progress = job->get_progress();
+      if (!job->ending) job->ending = {make_job_end(select_final_state(error.get_code()), error), job->get_progress()};
       write_record([&] {
-        return store_.update_job(job_id, [&](proto::JobRecord& stored) {
-          if (!is_final_state(stored.state())) set_error(stored, error, progress);
-        });
+        return store_.update_job(job->job_id, [&](proto::JobRecord& stored) { store_ending(*job, stored); });
       });
     }
   }
+}
+
+void JobLifecycle::run_pin_release(const std::vector<std::string>& job_ids,
+                                   const std::function<void(const std::vector<proto::JobRecord>&)>& release) {
+  releasing_job_ids_.lock()->insert_range(job_ids);
+  const boost::scope::scope_exit finish_release([&] {
+    const auto releasing_job_ids = releasing_job_ids_.lock();
+    for (const std::string& job_id : job_ids) releasing_job_ids->erase(releasing_job_ids->find(job_id));
+  });
+  std::vector<proto::JobRecord> records;
+  {
+    // Waits for an insert that has passed its check.
+    const std::scoped_lock lock(write_mutex_);
+    load_jobs_locked();
+    for (const auto& job : list_unfinished_jobs()) {
+      if (std::ranges::contains(job_ids, job->record.source_pin_job_id())) records.push_back(job->record);
+    }
+  }
+  release(records);
 }
 
 Locked<JobIndex> JobLifecycle::lock_job_index() {
@@ -285,14 +375,10 @@ proto::JobRecord JobLifecycle::get_record(const std::string& job_id) {
 LifecycleStatistics JobLifecycle::get_statistics() const {
   std::unique_lock lock(mutex_);
   LifecycleStatistics statistics = statistics_;
-  std::vector<std::shared_ptr<ActiveJob>> unfinished_jobs;
-  for (const auto& [job_id, job] : jobs_) {
-    ++statistics.active_job_counts[job->record.state()];
-    if (!is_final_state(job->record.state())) unfinished_jobs.push_back(job);
-  }
+  for (const auto& [job_id, job] : jobs_) ++statistics.active_job_counts[job->record.state()];
   lock.unlock();
   statistics.blocked_job_count = std::ranges::count_if(
-      unfinished_jobs, [](const auto& job) { return !job->get_progress().blocking_nodes().empty(); });
+      list_unfinished_jobs(), [](const auto& job) { return !job->get_progress().blocking_nodes().empty(); });
   return statistics;
 }
 

@@ -13,6 +13,7 @@
 #include "base/error.h"
 #include "base/guarded.h"
 #include "base/runtime.h"
+#include "catalog/catalog_leader.h"
 #include "coordinator/lifecycle/job_index.h"
 #include "job_store/job_store.h"
 #include "proto/job_record.pb.h"
@@ -42,7 +43,8 @@ struct LifecycleStatistics {
 // and an index of all jobs in memory. Thread-safe.
 //
 // Invariant: a state is visible only after the job store has committed it, so a new object on the same store continues
-// correctly after a crash at any instruction.
+// correctly after a crash at any instruction. A job ends without a result only after the catalog has that end too, so
+// no restore undoes it. If the catalog has no quorum, or its entries already imply the end, it gets it at the release.
 class JobLifecycle {
  public:
   using RecordUpdate = std::function<void(proto::JobRecord&)>;
@@ -51,7 +53,8 @@ class JobLifecycle {
 
   // The references must outlive the object. `on_change` is called, with no lock that readers need, after each change of
   // a record and after stop().
-  JobLifecycle(JobStore& store, Runtime& runtime, RecordObserver on_record, std::function<void()> on_change);
+  JobLifecycle(JobStore& store, CatalogLeader& catalog, Runtime& runtime, RecordObserver on_record,
+               std::function<void()> on_change);
 
   // Loads the unreleased jobs. Call it first, and then periodically: it reads the store again only if a failed write
   // may have taken effect.
@@ -62,7 +65,7 @@ class JobLifecycle {
   std::optional<proto::JobRecord> find_repeated_job(const std::string& idempotency_key, std::uint64_t request_checksum);
   // Stores a new job in state pinning, with `blobs`, unless `idempotency_key` belongs to a job: then returns that job,
   // or throws kConflict if it is deleted or has other parameters. No other write comes between `check_new_job` and the
-  // insert.
+  // insert. Throws kUnavailable during a run_pin_release of the job's source_pin_job_id.
   proto::JobRecord insert_job(proto::JobRecord record, const std::string& idempotency_key,
                               const std::map<std::string, std::string>& blobs, const RecordUpdate& check_new_job);
   proto::JobRecord update_job(const std::string& job_id, const RecordUpdate& modify);
@@ -70,11 +73,20 @@ class JobLifecycle {
   proto::JobRecord update_active_job(ActiveJob& job, const RecordUpdate& modify);
   // Idempotent. Throws kConflict if the job has ended in another state.
   proto::JobRecord cancel_job(const std::string& job_id);
+  // Selects the state refused or failed by the error's code. Otherwise like update_active_job.
+  void fail_job(ActiveJob& job, const Error& error);
+  // Stores the ends that the catalog has for unfinished jobs.
+  void apply_job_ends();
+  // Commits the end of a job whose record has one, unless the catalog has it.
+  void commit_job_end(const proto::JobRecord& record);
   // Ends each unfinished job for which `check_job` throws an Error, with that error. No other write comes between.
   void check_unfinished_jobs(const std::function<void(const proto::JobRecord&)>& check_job);
-  // For use in a RecordUpdate. The second selects the state refused or failed by the error's code.
+  // Calls `release` with the unfinished jobs whose source_pin_job_id is among `job_ids`, and inserts no other
+  // meanwhile.
+  void run_pin_release(const std::vector<std::string>& job_ids,
+                       const std::function<void(const std::vector<proto::JobRecord>&)>& release);
+  // For use in a RecordUpdate.
   void set_final_state(proto::JobRecord& record, proto::JobState state, const proto::JobProgress& progress);
-  void set_error(proto::JobRecord& record, const Error& error, const proto::JobProgress& progress);
 
   // Returns the record with the job's current progress. Does not use the store for an unreleased job. Throws kNotFound
   // for an unknown or deleted job.
@@ -103,12 +115,20 @@ class JobLifecycle {
   [[nodiscard]] bool is_stopped() const { return is_stopped_; }
 
  private:
+  [[nodiscard]] proto::JobEnd make_job_end(proto::JobState state, const Error& error) const;
+  // Commits `end` to the catalog and stores it, unless the job already has another end.
+  void end_job(const std::string& job_id, const proto::JobEnd& end);
+  void commit_job_end(const std::string& job_id, const proto::JobEnd& end);
+  [[nodiscard]] std::vector<std::shared_ptr<ActiveJob>> list_unfinished_jobs() const;
+
   // These require write_mutex_.
+  void store_ending(const ActiveJob& job, proto::JobRecord& record);
   void load_jobs_locked();
   proto::JobRecord write_record(const std::function<proto::JobRecord()>& write);
   void cache_record(const proto::JobRecord& record);
 
   JobStore& store_;
+  CatalogLeader& catalog_;
   Runtime& runtime_;
   RecordObserver on_record_;
   std::function<void()> on_change_;
@@ -119,6 +139,8 @@ class JobLifecycle {
   std::mutex write_mutex_;
   // The jobs whose update has failed, and may have taken effect. Guarded by write_mutex_.
   std::set<std::string> uncertain_job_ids_;
+  // The arguments of the running calls of run_pin_release. Locked after write_mutex_.
+  Guarded<std::multiset<std::string>> releasing_job_ids_;
   // Locked during the load.
   Guarded<bool> is_job_index_loaded_{false};
   // Locked after write_mutex_ and before the catalog's state, and never during I/O.

@@ -9,6 +9,7 @@
 #include "coordinator/admission/pinned_versions.h"
 #include "coordinator/admission/version_selection.h"
 #include "coordinator/lifecycle/active_job.h"
+#include "coordinator/lifecycle/job_series.h"
 #include "coordinator/lifecycle/plan_lineage.h"
 
 namespace coreset {
@@ -153,6 +154,7 @@ proto::VersionList commit_pin(const LeaderContext& leader, ActiveJob& job, const
     return selection->late_sites.empty();
   };
   const auto plan_pin = [&](const CatalogState& state) {
+    check_series_order(state, record);
     if (!select_rows(state)) return proto::CatalogEntry();
     proto::CatalogEntry entry = plan_job_pin(state, job.job_id, record.specification().parameters().dataset(),
                                              selection->record.versions(), leader.runtime.get_unix_time().count());
@@ -226,7 +228,36 @@ bool check_watermarks(const LeaderContext& leader, ActiveJob& job, const proto::
   }
 }
 
+// Returns the first pin of a job with fixed versions, or an empty entry if it needs none or its partitions are dead.
+proto::CatalogEntry plan_source_pin(const CatalogState& state, const proto::JobRecord& record, std::int64_t unix_ms) {
+  const proto::JobSpecification& specification = record.specification();
+  if (specification.parameters().kind() == proto::JOB_KIND_RECLUSTER ||
+      state.find_job(specification.job_id()) != nullptr)
+    return {};
+  try {
+    return plan_job_pin(state, specification.job_id(), specification.parameters().dataset(),
+                        apply_pin(state, record.source_pin_job_id(), record.versions()), unix_ms);
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::kNotFound) throw;
+    return {};
+  }
+}
+
 }  // namespace
+
+void release_pins(const LeaderContext& leader, const std::vector<std::string>& job_ids,
+                  proto::CatalogEntry (*plan_release)(const CatalogState&, const std::string&)) {
+  leader.lifecycle.run_pin_release(job_ids, [&](const std::vector<proto::JobRecord>& readers) {
+    leader.catalog.commit_entry([&](const CatalogState& state) {
+      proto::CatalogEntry entry;
+      for (const proto::JobRecord& reader : readers) {
+        entry.MergeFrom(plan_source_pin(state, reader, leader.runtime.get_unix_time().count()));
+      }
+      for (const std::string& job_id : job_ids) entry.MergeFrom(plan_release(state, job_id));
+      return entry;
+    });
+  });
+}
 
 std::vector<proto::SiteHolders> find_late_holders(const LeaderContext& leader, ActiveJob& job,
                                                   const std::vector<std::string>& sites) {

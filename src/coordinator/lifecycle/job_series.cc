@@ -1,7 +1,10 @@
 #include "coordinator/lifecycle/job_series.h"
 
+#include <algorithm>
 #include <ranges>
 
+#include "catalog/commands/catalog_plans.h"
+#include "coordinator/admission/version_selection.h"
 #include "coordinator/lifecycle/active_job.h"
 #include "coordinator/lifecycle/plan_lineage.h"
 #include "coordinator/lifecycle/series_centers.h"
@@ -38,6 +41,34 @@ std::optional<proto::JobRecord> find_unfinished_job(const LeaderContext& leader,
   return std::nullopt;
 }
 
+bool has_newest_partitions(const LeaderContext& leader, const proto::JobRecord& record) {
+  const proto::JobSpecification& specification = record.specification();
+  const std::string& dataset = specification.parameters().dataset();
+  const auto state = leader.catalog.read_state();
+  const JobPin* pin = state->find_job(specification.job_id());
+  if (pin == nullptr) return true;
+  if (pin->is_released) return false;
+  const VersionSelection selection = select_versions(leader.config, state->get_dataset(dataset), specification);
+  return plan_job_pin(*state, pin->job_id, dataset, selection.versions, 0).job_changes().empty();
+}
+
+std::uint64_t count_series_results(const CatalogState& state, const proto::JobRecord& record) {
+  return std::ranges::count_if(
+      get_series_job_ids(state, record.specification().parameters().dataset(), record.series()),
+      [&](const std::string& job_id) { return state.find_job(job_id)->has_result; });
+}
+
+void check_series_order(const CatalogState& state, const proto::JobRecord& record) {
+  if (state.find_job(record.specification().job_id()) != nullptr ||
+      count_series_results(state, record) <= record.series_result_count()) {
+    return;
+  }
+  throw Error(
+      ErrorCode::kNotFound,
+      "series={} has continued since the job was submitted, as after a restore of the job store; submit a new job",
+      record.series());
+}
+
 std::optional<proto::JobRecord> find_series_head(const LeaderContext& leader, const std::string& dataset,
                                                  const std::string& series) {
   for (std::size_t skipped_count = 0;; ++skipped_count) {
@@ -45,12 +76,14 @@ std::optional<proto::JobRecord> find_series_head(const LeaderContext& leader, co
     bool has_result = false;
     {
       const auto state = leader.catalog.read_state();
-      const auto& all_series = state->get_dataset(dataset).series;
-      const auto entry = all_series.find(series);
-      if (entry == all_series.end() || skipped_count >= entry->second.size()) return {};
-      job_id = entry->second[entry->second.size() - 1 - skipped_count];
-      has_result = state->find_job(job_id)->has_result;
+      const std::span<const std::string> job_ids = get_series_job_ids(*state, dataset, series);
+      if (skipped_count >= job_ids.size()) return {};
+      job_id = job_ids[job_ids.size() - 1 - skipped_count];
+      const JobPin& job = *state->find_job(job_id);
+      has_result = job.has_result;
+      if (job.end && !has_result) continue;
     }
+    // The entries of commit bbe29959 note neither results nor ends, so only the record tells.
     proto::JobRecord record;
     try {
       record = leader.lifecycle.get_record(job_id);
@@ -75,7 +108,7 @@ std::string select_series_centers(const LeaderContext& leader, const proto::JobR
     const Locked<JobIndex> job_index = leader.lifecycle.lock_partial_job_index();
     const auto state = leader.catalog.read_state();
     // Without a purge, the client may be deleting the job because its centers are bad.
-    if (!is_series_head(*state, record.specification().parameters().dataset(), record.series(), job_id) ||
+    if (!is_series_head(*state, *job_index, record.specification().parameters().dataset(), record.series(), job_id) ||
         !has_purged_lineage(*state, *job_index, job_id, &JobSummary::start_job_id)) {
       return {};
     }
@@ -87,7 +120,7 @@ void clear_series_centers(const LeaderContext& leader) {
   std::vector<std::string> job_ids;
   for (const auto job_index = leader.lifecycle.lock_job_index(); const JobSummary* job : job_index->list_jobs()) {
     if (!job->continued_series.empty() &&
-        !is_series_head(*leader.catalog.read_state(), job->dataset, job->continued_series, job->job_id)) {
+        !is_series_head(*leader.catalog.read_state(), *job_index, job->dataset, job->continued_series, job->job_id)) {
       job_ids.push_back(job->job_id);
     }
   }

@@ -137,10 +137,8 @@ void compute_job(const LeaderContext& leader, ActiveJob& job, const proto::JobRe
 void fail_job(const LeaderContext& leader, ActiveJob& job, const Error& error) {
   // A cancelled job already has its final state, and a stopped life cycle leaves the job to the next leader.
   if (job.stop_source.stop_requested()) return;
-  const proto::JobProgress progress = job.get_progress();
   try {
-    leader.lifecycle.update_active_job(
-        job, [&](proto::JobRecord& stored) { leader.lifecycle.set_error(stored, error, progress); });
+    leader.lifecycle.fail_job(job, error);
   } catch (const std::exception&) {
     // The record itself is damaged or missing, so this leader's view of the store cannot be trusted.
     if (!job.stop_source.stop_requested()) leader.lifecycle.stop();
@@ -166,11 +164,8 @@ void release_job(const LeaderContext& leader, ActiveJob& job, const proto::JobRe
   const bool is_confirmed =
       record.specification().parameters().kind() == proto::JOB_KIND_RECLUSTER ||
       job.get_runner()->release_nodes(nodes, should_remove_files, compute_cache_retention(leader));
-  // A done job keeps its pin for the retention period, so that it can be rerun.
-  const auto plan_release = [&](const CatalogState& state) { return plan_job_release(state, job.job_id); };
-  if (should_remove_files && !plan_release(*leader.catalog.read_state()).job_changes().empty()) {
-    leader.catalog.commit_entry(plan_release);
-  }
+  // This also releases a pin that has yet to commit. A done job keeps its pin for the retention period, for reruns.
+  leader.lifecycle.commit_job_end(record);
   if (has_checkpoints) return;
   const Milliseconds start_unix_time(is_purged ? record.purge_unix_ms() : record.finish_unix_ms());
   if (!is_confirmed && leader.runtime.get_unix_time() - start_unix_time <= kReleaseTimeout) return;

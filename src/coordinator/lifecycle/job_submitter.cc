@@ -67,7 +67,7 @@ std::string attach_initial_centers(const Float64Matrix* centers, proto::JobRecor
 proto::JobRecord JobSubmitter::submit_job(proto::JobParameters parameters, const std::string& idempotency_key,
                                           const Float64Matrix* initial_centers,
                                           const std::vector<std::string>& initial_feature_names,
-                                          const std::string& series) {
+                                          const std::string& series, bool is_key_generated) {
   std::uint64_t checksum = compute_request_checksum(parameters, initial_centers);
   std::unique_lock series_lock(series_mutex_, std::defer_lock);
   if (!series.empty()) {
@@ -78,7 +78,10 @@ proto::JobRecord JobSubmitter::submit_job(proto::JobParameters parameters, const
   validate_name("dataset", parameters.dataset());
   if (!series.empty()) {
     if (const auto job = find_unfinished_job(leader_, parameters.dataset(), series)) {
-      if (job->request_checksum() == checksum) return leader_.lifecycle.get_record(job->specification().job_id());
+      if ((idempotency_key.empty() || is_key_generated) && job->request_checksum() == checksum &&
+          has_newest_partitions(leader_, *job)) {
+        return leader_.lifecycle.get_record(job->specification().job_id());
+      }
       throw Error(ErrorCode::kConflict, "series={} has the unfinished job_id={}; wait for it, or cancel it", series,
                   job->specification().job_id());
     }
@@ -108,15 +111,14 @@ proto::JobRecord JobSubmitter::submit_job(proto::JobParameters parameters, const
     const VersionSelection selection = select_versions(leader_.config, catalog, job.specification());
     *pinned.mutable_versions() = selection.versions;
     *pinned.mutable_schema() = select_schema(catalog, selection.versions);
+    job.set_series_result_count(count_series_results(*state, job));
     state.unlock();
     check_initial_feature_names(feature_names, list_feature_columns(pinned.schema()));
     const JobSize size = compute_job_size(job.specification(), selection.versions);
     if (selection.late_sites.empty()) check_row_count(job.specification(), size.shape);
     check_memory(size, leader_.config.limits);
     if (parameters.source_job_id().empty()) return;
-    const proto::JobRecord source = leader_.lifecycle.get_job(parameters.source_job_id());
-    check_earlier_centers("warm start from", pinned, source);
-    job.set_start_job_id(choose_start_job(leader_.store, job, source));
+    check_earlier_centers("warm start from", pinned, leader_.lifecycle.get_job(parameters.source_job_id()));
   });
 }
 
@@ -176,6 +178,10 @@ proto::JobRecord JobSubmitter::insert_derived_job(const std::string& parent_job_
   const auto blobs = make_initial_blobs(initial_centers);
   return insert_job(std::move(record), idempotency_key, blobs, [&](const proto::JobRecord& job) {
     std::ignore = leader_.lifecycle.get_job(parent_job_id);
+    // The catalog has a deletion before the job store does.
+    if (const auto state = leader_.catalog.read_state(); const JobPin* parent = state->find_job(parent_job_id)) {
+      if (parent->is_deleted) throw Error(ErrorCode::kNotFound, "job_id={} was deleted", parent_job_id);
+    }
     check_memory(compute_job_size(job.specification(), job.versions()), leader_.config.limits);
     // The original keeps what its rerun needs stored, even if a client has deleted that.
     if (job.has_original()) return;

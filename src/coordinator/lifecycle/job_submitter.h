@@ -23,11 +23,12 @@ class JobSubmitter {
   // full or the job cannot fit in memory.
   //
   // Unless it has a start of its own, a job of a `series` starts warm from the series' last done job; kNotFound if that
-  // is lost. While the series has an unfinished job, an equal request returns it, and another throws kConflict.
+  // is lost. While the series has an unfinished job, throws kConflict. An equal request returns that job instead if its
+  // key is empty or `is_key_generated`, and the job reads the newest partitions.
   proto::JobRecord submit_job(proto::JobParameters parameters, const std::string& idempotency_key,
                               const Float64Matrix* initial_centers = nullptr,
                               const std::vector<std::string>& initial_feature_names = {},
-                              const std::string& series = "");
+                              const std::string& series = "", bool is_key_generated = false);
   // Submits a job that recomputes a done job on its version list. Throws kConflict if the original is not done.
   proto::JobRecord rerun_job(const std::string& original_job_id, const std::string& idempotency_key);
   // Both submit a job that builds on a done job, and throw as the functions of derived_jobs.h do.

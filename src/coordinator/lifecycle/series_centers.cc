@@ -18,13 +18,20 @@ constexpr double kMinSegmentRowCount = 5;
 
 }  // namespace
 
-bool is_series_head(const CatalogState& state, const std::string& dataset, const std::string& series,
-                    const std::string& job_id) {
+std::span<const std::string> get_series_job_ids(const CatalogState& state, const std::string& dataset,
+                                                const std::string& series) {
   const auto& all_series = state.get_dataset(dataset).series;
   const auto entry = all_series.find(series);
-  if (entry == all_series.end()) return false;
-  const auto head =
-      std::ranges::find_last_if(entry->second, [&](const std::string& id) { return state.find_job(id)->has_result; });
+  return entry == all_series.end() ? std::span<const std::string>() : entry->second;
+}
+
+bool is_series_head(const CatalogState& state, const JobIndex& job_index, const std::string& dataset,
+                    const std::string& series, const std::string& job_id) {
+  // The entries of commit bbe29959 note no results.
+  const auto head = std::ranges::find_last_if(get_series_job_ids(state, dataset, series), [&](const std::string& id) {
+    const JobSummary* job = job_index.find_job(id);
+    return state.find_job(id)->has_result || (job != nullptr && job->state == proto::JOB_STATE_DONE);
+  });
   return !head.empty() && head.front() == job_id;
 }
 

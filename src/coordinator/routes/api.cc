@@ -103,7 +103,7 @@ HttpResponse submit_job(const Call& call) {
   const std::unique_ptr<Float64Matrix> centers = body.get_matrix("initial_centers");
   return make_json_response(encode_job(call.get_jobs().submitter.submit_job(
       decode_job_parameters(call, body), body.get_name("idempotency_key"), centers.get(),
-      body.get_strings("initial_feature_names"), body.get_name("series"))));
+      body.get_strings("initial_feature_names"), body.get_name("series"), body.get_boolean("is_key_generated"))));
 }
 
 HttpResponse list_jobs(const Call& call) {

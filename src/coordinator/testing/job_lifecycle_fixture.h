@@ -43,6 +43,26 @@ class HookedDatabase final : public Database {
   std::unique_ptr<Database> database_;
 };
 
+// Without a quorum, entries are appended, and commit only when it returns.
+class InterruptibleLog final : public MemoryLog {
+ public:
+  void set_quorum(bool has_quorum) {
+    *last_position_.lock() = has_quorum ? std::nullopt : std::optional(MemoryLog::get_committed_position());
+  }
+  void wait_for_commit(std::uint64_t index) override {
+    if (index > get_committed_position().index()) confirm_leadership();
+  }
+  void confirm_leadership() override {
+    if (*last_position_.lock()) throw Error(ErrorCode::kUnavailable, "the log has no quorum");
+  }
+  [[nodiscard]] proto::LogPosition get_committed_position() const override {
+    return last_position_.lock()->value_or(MemoryLog::get_committed_position());
+  }
+
+ private:
+  Guarded<std::optional<proto::LogPosition>> last_position_;
+};
+
 inline proto::JobParameters make_parameters(std::uint32_t k = 3) {
   return decode_parameters(
       JsonRequest(fmt::format(R"({{"k": {}, "site_timeout_seconds": 20}})", k), {"k", "site_timeout_seconds"}));
@@ -99,7 +119,7 @@ class JobLifecycleTest : public testing::Test {
   ClusterConfig config = cluster.get_config();
   HookedDatabase database{directory.get_path() / "jobs.sqlite"};
   std::optional<JobStore> store;
-  MemoryLog log;
+  InterruptibleLog log;
   std::optional<CatalogLeader> catalog;
   std::optional<JobServices> jobs;
   std::optional<CatalogOperations> operations;
