@@ -21,12 +21,14 @@ ATTACK_STEP_COUNT = 200
 BASELINE_RUN_COUNT = 3
 
 
-def check_output(output: JobOutput, row_count: int, k: int) -> list[str]:
+def check_output(output: JobOutput, row_count: int, k: int, total_weight: float | None = None) -> list[str]:
     """Returns the violated properties among those that need no pass over the data."""
     weight_sum, report = float(output.weights.sum()), output.report
+    total_weight = total_weight or row_count
     distinct_center_count = len(np.unique(output.centers, axis=0))
     properties = {
-        f"weight sum={weight_sum!r}, expected {row_count}": abs(weight_sum / row_count - 1) <= WEIGHT_SUM_TOLERANCE,
+        f"weight sum={weight_sum!r}, expected {total_weight}": abs(weight_sum / total_weight - 1)
+        <= WEIGHT_SUM_TOLERANCE,
         f"point_count={report['point_count']}, expected {row_count}": report["point_count"] == row_count,
         f"minimum weight={output.weights.min()}, expected above 0": output.weights.min() > 0,
         f"weights have dtype={output.weights.dtype}, expected float64": output.weights.dtype == np.float64,

@@ -6,7 +6,6 @@
 #include "algorithm/coreset/explained_share.h"
 #include "algorithm/reservoir/cell_factors.h"
 #include "base/error.h"
-#include "base/random.h"
 #include "relay/sample_handlers.h"
 #include "relay/step_handlers.h"
 
@@ -22,12 +21,6 @@ AnchoredReservoir::AnchoredReservoir(RegionSample& region_sample, const proto::C
       base_weights(std::exchange(region_sample.reservoir.weights, rescale_weights(sample.reservoir, cell_factors))),
       selector(reservoir, base_weights, sample.anchors.get_row_count()) {}
 
-proto::CoresetOutcome forecast_coreset(const RegionSample& sample, const proto::RegionHeader& header) {
-  if (sample.reservoir.weights.empty()) return {};
-  return CoresetSelector(sample.reservoir, sample.reservoir.weights, sample.anchors.get_row_count())
-      .forecast_outcome(header);
-}
-
 AnchoredReservoir& get_anchored_reservoir(StepContext& context) {
   const auto& cell_factors = context.get_entry(proto::RelayLogEntry::kCellFactors).cell_factors();
   const auto state = context.states.anchors.lock();
@@ -39,11 +32,9 @@ AnchoredReservoir& get_anchored_reservoir(StepContext& context) {
 
 std::string handle_anchors(StepContext& context) {
   const AnchoredReservoir& anchored = get_anchored_reservoir(context);
-  const proto::RegionSetup& setup = context.get_sites().get_setup();
   proto::AnchorSummary summary = anchored.selector.summarize_rates();
   summary.set_explained_share(
-      estimate_explained_share(anchored.reservoir, anchored.sample.anchors, context.get_sites().get_plan().error_budget,
-                               RandomStream{setup.job().seed(), setup.region_index()}.draw_bits()));
+      estimate_explained_share(anchored.reservoir, anchored.sample.anchors, context.get_sites().get_setup()));
   return summary.SerializeAsString();
 }
 

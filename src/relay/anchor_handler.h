@@ -20,7 +20,4 @@ struct AnchoredReservoir {
 // Builds the reservoir on first use. The result lives as long as `context.states`.
 [[nodiscard]] AnchoredReservoir& get_anchored_reservoir(StepContext& context);
 
-// Returns what the coreset plan of `header` would select from `sample`, before any cell factors.
-[[nodiscard]] proto::CoresetOutcome forecast_coreset(const RegionSample& sample, const proto::RegionHeader& header);
-
 }  // namespace coreset

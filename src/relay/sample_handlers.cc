@@ -4,12 +4,12 @@
 #include <utility>
 
 #include "algorithm/budget/relay_memory.h"
+#include "algorithm/sampling/plan_validity.h"
 #include "algorithm/sampling/region_totals.h"
 #include "base/bytes.h"
 #include "base/error.h"
 #include "base/hash.h"
 #include "base/message.h"
-#include "relay/anchor_handler.h"
 #include "relay/step_handlers.h"
 #include "rpc/wire_format.h"
 
@@ -187,7 +187,7 @@ struct SampleState {
     RegionSample& collected = collector->get_sample();
     if (anchor_file) anchor_file->store_anchors(collected.inputs);
     if (const auto* entry = context.find_entry(proto::RelayLogEntry::kInheritedHeader))
-      summary.set_forecast(forecast_coreset(collected, entry->inherited_header()).SerializeAsString());
+      summary.set_forecast(forecast_plan(collected, entry->inherited_header()).SerializeAsString());
     sample = &collected;
     return summary;
   }

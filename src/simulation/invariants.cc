@@ -52,12 +52,17 @@ std::uint64_t InvariantChecker::load_epoch() {
 }
 
 void InvariantChecker::check_payload(const CallRecord& call) {
-  if ((!call.request.has_parts() && !call.request.has_header()) || call.epoch < load_epoch()) return;
-  // Each attempt has its own plan in the log.
-  std::set<std::size_t>& log_sizes = download_log_sizes_[call.job_id];
-  const auto position = log_sizes.insert(get_prefix_size(call.request.log())).first;
-  const auto attempt = static_cast<int>(std::distance(log_sizes.begin(), position));
   const std::string& region = call.server->region;
+  const std::size_t log_size = get_prefix_size(call.request.log());
+  std::set<std::size_t>& log_sizes = attempt_log_sizes_[{call.job_id, region}];
+  if (call.request.has_anchors()) log_sizes.insert(log_size);
+  if ((!call.request.has_parts() && !call.request.has_header()) || call.epoch < load_epoch()) return;
+  downloading_job_ids_.insert(call.job_id);
+  // Each attempt has its own plan in the log. Only that of an inherited plan precedes the anchors.
+  const bool is_inherited = log_sizes.empty() || log_size < *log_sizes.begin();
+  if (!is_inherited) log_sizes.insert(log_size);
+  const int attempt = is_inherited ? kInheritedAttempt
+                                   : static_cast<int>(std::distance(log_sizes.begin(), log_sizes.find(log_size))) - 1;
   StoredBlobs blobs(store_, call.job_id);
   const std::optional<RegionKeys> keys = RegionKeys::load_keys(blobs, attempt, region);
   if (!keys) return;
@@ -79,7 +84,7 @@ void InvariantChecker::check_payload(const CallRecord& call) {
 
 std::uint64_t InvariantChecker::check_result(const proto::JobRecord& job, std::uint64_t row_count) {
   const std::string& job_id = job.specification().job_id();
-  check_condition(download_log_sizes_.contains(job_id), "job_id={} is done without a download", job_id);
+  check_condition(downloading_job_ids_.contains(job_id), "job_id={} is done without a download", job_id);
   const Workload& workload = cluster_.get_workload();
   const proto::AccuracyCheck& accuracy = job.result().accuracy();
   check_condition(accuracy.estimated_error() <= workload.parameters.epsilon(),

@@ -63,7 +63,9 @@ class InvariantChecker {
   SimulationReport& report_;
   JobStore store_;
   std::map<std::pair<std::string, std::string>, Release> releases_;  // The last, by relay and job.
-  std::map<std::string, std::set<std::size_t>> download_log_sizes_;  // By job.
+  // By job and region: the log sizes of the anchors request, and of the downloads that follow it.
+  std::map<std::pair<std::string, std::string>, std::set<std::size_t>> attempt_log_sizes_;
+  std::set<std::string> downloading_job_ids_;
 };
 
 }  // namespace coreset

@@ -21,7 +21,8 @@ constexpr std::int64_t kValueOffset = 1 << 21;
 class WorkloadRows final : public RowSource {
  public:
   explicit WorkloadRows(std::string_view description) {
-    std::istringstream(std::string(description)) >> seed_ >> row_count_ >> dimension_ >> value_offset_;
+    std::istringstream(std::string(description)) >> seed_ >> row_count_ >> dimension_ >> value_offset_ >>
+        inlier_spread_;
   }
 
   [[nodiscard]] std::uint64_t get_row_count() const override { return row_count_; }
@@ -34,7 +35,7 @@ class WorkloadRows final : public RowSource {
       const std::uint64_t cluster = noise.draw_index(kClusterCount);
       RandomStream center{cluster};
       const auto offset = static_cast<double>(cluster % 2 == 0 ? value_offset_ : -value_offset_);
-      const double spread = row_indexes[index] % 997 == 3 ? 60 : 1;
+      const double spread = row_indexes[index] % 997 == 3 ? 60 : inlier_spread_;
       for (float& value : output.get_row(index)) {
         value = static_cast<float>(offset + 3 * center.draw_uniform() + spread * (noise.draw_uniform() - 0.5));
       }
@@ -46,6 +47,7 @@ class WorkloadRows final : public RowSource {
   std::uint64_t row_count_ = 0;
   std::size_t dimension_ = 0;
   std::int64_t value_offset_ = 0;
+  double inlier_spread_ = 1;
 };
 
 }  // namespace
@@ -56,8 +58,8 @@ std::uint64_t Workload::get_added_row_count(const std::string& site, std::uint64
 }
 
 std::string Workload::describe_rows(const std::string& site, std::uint64_t version, std::uint64_t row_count) const {
-  return fmt::format("{} {} {} {}", RandomStream{index, compute_checksum(site), version}.draw_bits(), row_count,
-                     dimension, value_offset);
+  return fmt::format("{} {} {} {} {}", RandomStream{index, compute_checksum(site), version}.draw_bits(), row_count,
+                     dimension, value_offset, inlier_spread);
 }
 
 Workload make_workload(std::uint32_t index, MomentFault moment_fault) {

@@ -31,6 +31,8 @@ struct Workload {
   std::uint32_t index = 0;
   // Added to every value of the even clusters, and subtracted from those of the odd ones.
   std::int64_t value_offset = 0;
+  // The range of a row's noise in each column. That of an outlier is 60.
+  double inlier_spread = 1;
   // The rows that each site holds at the start, in two versions. A site may have none.
   std::map<std::string, std::uint64_t> row_counts;
   // The site to which a third version may be added.

@@ -11,7 +11,7 @@ from history.operations import Json, Violation
 BYTE_COUNTERS = ("total", "cross_region")
 MAX_PLAN_GROWTH = 1.25  # Of an inherited plan's reservoir.
 # The renewal reasons that a job finds before it fetches a reservoir.
-EARLY_RENEWAL_PATTERN = re.compile("other regions have rows|of the weight is new|had to enlarge|stored plan is missing")
+EARLY_RENEWAL_PATTERN = re.compile("other regions have rows|of the weight is new|stored plan is missing")
 RELEASE_DELAY_SECONDS = 2
 RELEASE_BYTES_PER_CONNECTION = 2048  # A TLS handshake and one call.
 HEARTBEAT_BYTES_PER_SECOND = 128  # Two heartbeats on one connection, at a progress timeout of 2 s.

@@ -38,6 +38,10 @@ class Nights:
         self.run_command("fetch", job_id, output_directory=self.directory / job_id)
         return read_output(self.directory / job_id)
 
+    def rerun_job(self, output):
+        job = json.loads(self.run_command("rerun", output.report["job_id"], wait=True, json=True))
+        return self.fetch_output(job["job_id"])
+
     def execute(self, statement, *parameters):
         with closing(sqlite3.connect(self.directory / "cluster" / "jobs.sqlite", timeout=60)) as database, database:
             return database.execute(statement, parameters).fetchall()
@@ -53,7 +57,7 @@ class Nights:
 
     def expect_rerun_data_loss(self, output, damaged_output):
         with pytest.raises(CommandError, match=f"job_id={damaged_output.report['job_id']}, which is damaged") as error:
-            self.run_command("rerun", output.report["job_id"], wait=True)
+            self.rerun_job(output)
         assert error.value.exit_status == DATA_LOSS_EXIT_STATUS
 
     def has_inherited_clusters(self, output):
@@ -96,9 +100,7 @@ def test_ordinary_night_stores_only_its_new_parts_and_outlives_the_job_that_stor
     assert get_reused_share(second) == pytest.approx(1 - 1 / WINDOW_DAY_COUNT, abs=0.02)
     assert nights.count_stored_bytes(second) < nights.count_stored_bytes(first) / 6
 
-    rerun = nights.fetch_output(
-        json.loads(nights.run_command("rerun", second.report["job_id"], wait=True, json=True))["job_id"]
-    )
+    rerun = nights.rerun_job(second)
     assert rerun.report["reuse"]["row_count"] == 0
     assert_equal_outputs(rerun, second)
 
@@ -155,8 +157,7 @@ def test_rerun_reports_data_loss_only_if_its_original_has_used_the_damaged_blob(
     after_damage = nights.run_night(1, first)
 
     nights.expect_rerun_data_loss(inherited, first)
-    rerun = json.loads(nights.run_command("rerun", after_damage.report["job_id"], wait=True, json=True))
-    assert_equal_outputs(nights.fetch_output(rerun["job_id"]), after_damage)
+    assert_equal_outputs(nights.rerun_job(after_damage), after_damage)
 
 
 def test_inherited_night_is_calibrated_if_a_small_distant_group_holds_most_of_a_clusters_cost(tmp_path):
@@ -216,7 +217,7 @@ def test_slices_that_lose_a_partition_and_new_plans_reuse_their_rows(nights):
     assert get_reused_share(cold) > 0.6
 
 
-def test_inherited_coreset_is_enlarged_for_a_cluster_that_its_anchors_lack_and_the_next_night_plans_anew(nights):
+def test_plan_is_replaced_after_the_solve_for_a_cluster_that_its_anchors_lack(nights):
     partitions = nights.select_partitions(1)
     random = np.random.default_rng(0)
     rows = np.load(partitions[min(partitions)][0] / "rows.npy")
@@ -229,9 +230,13 @@ def test_inherited_coreset_is_enlarged_for_a_cluster_that_its_anchors_lack_and_t
         np.save(paths[-1] / "rows.npy", (center + 0.01 * random.normal(size=rows.shape)).astype(np.float32))
 
     second = nights.runner.run_night(partitions, first, k=2 * DAY_SHAPE.k)
-    third = nights.runner.run_night(nights.select_partitions(2), second, k=2 * DAY_SHAPE.k)
+    rerun = nights.rerun_job(second)
+    third = nights.runner.run_night(
+        partitions | {min(partitions): partitions[min(partitions)][1:]}, second, k=2 * DAY_SHAPE.k
+    )
 
-    assert second.report["plan"]["is_inherited"], second.report["plan"]
-    assert second.report["accuracy"]["attempt_count"] == 2, second.report["accuracy"]
+    assert "under the final centers" in second.report["plan"]["renewal_reason"]
+    assert second.report["accuracy"]["attempt_count"] == 1
     assert second.report["accuracy"]["estimated_error"] <= 0.05
-    assert "enlarge" in third.report["plan"]["renewal_reason"]
+    assert_equal_outputs(rerun, second)
+    assert third.report["plan"]["job_id"] == second.report["job_id"]

@@ -22,8 +22,6 @@ constexpr std::array kUnequalBoundaries{0.0, 0.125, 0.375, 1.0};
 constexpr std::uint32_t kUnequalRangeCount = kUnequalBoundaries.size() - 1;
 // A job with an inherited plan can add a slice of about this share.
 constexpr double kMaxNewSliceShare = 0.25;
-// Of an inherited plan's coreset, over its size in the job that made the plan.
-constexpr double kMaxRowCountRatio = 1.25;
 
 struct Outcome {
   [[nodiscard]] double get_sample_cost() const { return variance > 0 ? weighted_sample_cost / variance : 0; }
@@ -133,25 +131,6 @@ DeliveredError merge_outcomes(std::span<const proto::CoresetOutcome> outcomes, c
   }
   error.sample_cost = plan.is_complete() ? 0 : expected.get_sample_cost() + plan.row_noise_cost();
   return error;
-}
-
-std::optional<std::string> find_coreset_renewal_reason(const JobPlan& plan,
-                                                       std::span<const proto::RegionHeader> headers,
-                                                       std::span<const proto::CoresetOutcome> outcomes) {
-  std::uint64_t planned_row_count = 0;
-  std::uint64_t row_count = 0;
-  for (const proto::RegionHeader& header : headers) planned_row_count += header.plan().expected_row_count();
-  for (const proto::CoresetOutcome& outcome : outcomes) row_count += outcome.row_count();
-  if (static_cast<double>(row_count) > kMaxRowCountRatio * static_cast<double>(planned_row_count)) {
-    return fmt::format("coreset_row_count={} exceeds {} times the plan's {}", row_count, kMaxRowCountRatio,
-                       planned_row_count);
-  }
-  const proto::CoresetPlan& coreset_plan = headers.front().plan();
-  const DeliveredError delivered = merge_outcomes(outcomes, coreset_plan);
-  const double error =
-      plan.error_budget.estimate_error(coreset_plan.explained_share(), delivered, delivered.anchor_cost).get_total();
-  if (error <= plan.epsilon) return std::nullopt;
-  return fmt::format("estimated_error={:.4f} exceeds epsilon={}", error, plan.epsilon);
 }
 
 std::vector<proto::CoresetPlan> plan_complete_coreset(std::span<const std::uint64_t> row_counts) {

@@ -2,9 +2,8 @@
 
 #include <cstddef>
 #include <cstdint>
-#include <optional>
 #include <span>
-#include <string>
+#include <vector>
 
 #include "algorithm/plan/job_plan.h"
 #include "algorithm/plan/slices.h"
@@ -24,12 +23,6 @@ std::vector<proto::CoresetPlan> plan_coreset(const JobPlan& plan, std::span<cons
 
 // Returns the errors of the regions' coresets together. `plan` is that of any region.
 DeliveredError merge_outcomes(std::span<const proto::CoresetOutcome> outcomes, const proto::CoresetPlan& plan);
-
-// Returns why a job may not keep the coreset plans in the regions' `headers`, or nothing if it may. `outcomes`
-// are those of CoresetSelector::forecast_outcome.
-std::optional<std::string> find_coreset_renewal_reason(const JobPlan& plan,
-                                                       std::span<const proto::RegionHeader> headers,
-                                                       std::span<const proto::CoresetOutcome> outcomes);
 
 // Returns the plans that send reservoirs of `row_counts` rows exactly.
 std::vector<proto::CoresetPlan> plan_complete_coreset(std::span<const std::uint64_t> row_counts);

@@ -272,6 +272,18 @@ CoresetSelection CoresetSelector::select_rows(const proto::CoresetPlan& plan, co
   return selection;
 }
 
+std::vector<double> CoresetSelector::sum_subsampled_weights(const proto::CoresetPlan& plan,
+                                                            std::size_t cell_count) const {
+  std::vector<double> weights(cell_count);
+  if (plan.is_complete()) return weights;
+  const FrozenStatistics statistics(plan, mean_costs_.size());
+  for (std::size_t row = 0; row < base_weights_.size(); ++row) {
+    if (reservoir_.relative_variances[row] == 0 && get_sample_count(row, statistics).get_probability(plan.rate()) < 1)
+      weights.at(reservoir_.cells[row]) += base_weights_[row];
+  }
+  return weights;
+}
+
 proto::CoresetOutcome CoresetSelector::forecast_outcome(const proto::RegionHeader& header) const {
   return select_rows(header.plan(), RowQuantizer(header.dimension(), header.quantizer_seed())).outcome;
 }

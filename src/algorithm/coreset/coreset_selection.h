@@ -57,6 +57,10 @@ class CoresetSelector {
   // Returns the outcome of select_rows for the plan of `header`.
   [[nodiscard]] proto::CoresetOutcome forecast_outcome(const proto::RegionHeader& header) const;
 
+  // Returns each cell's weight of the rows that are certain to be in the reservoir, but not to be selected by `plan`.
+  [[nodiscard]] std::vector<double> sum_subsampled_weights(const proto::CoresetPlan& plan,
+                                                           std::size_t cell_count) const;
+
  private:
   struct SampleCount;
   struct FrozenStatistics;

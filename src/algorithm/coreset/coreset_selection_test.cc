@@ -11,6 +11,8 @@
 #include "algorithm/coreset/coreset_part.h"
 #include "algorithm/coreset/coreset_plan.h"
 #include "algorithm/coreset/explained_share.h"
+#include "algorithm/plan/stale_plan.h"
+#include "algorithm/sampling/plan_validity.h"
 #include "base/random.h"
 #include "kernels/nearest/nearest_center.h"
 
@@ -124,19 +126,27 @@ TEST_F(CoresetSelectionTest, FrozenPlanSelectsEachRowAloneAndMatchesTheNewWeight
   EXPECT_NEAR(std::reduce(weights.begin(), weights.end()) / weights.size() / kRowWeight, 1.1 * 1.15, 1e-6);
 }
 
-TEST_F(CoresetSelectionTest, PlanIsRenewedIfItsCoresetGrowsOrItsMeanCostsAreTooLow) {
+TEST_F(CoresetSelectionTest, PlanIsRenewedIfItsCoresetGrowsOrIsTooSmallForTheRows) {
   compute_anchors();
   select_rows();
   proto::RegionHeader header;
   header.set_dimension(kDimension);
   *header.mutable_plan() = coreset_plan;
   const Buffer<float> costs = reservoir.anchor_costs;
+  double explained_share = coreset_plan.explained_share();
   const auto find_reason = [&](const std::function<float(std::size_t)>& get_cost_factor) {
     for (std::size_t row = 0; row < costs.size(); ++row)
       reservoir.anchor_costs[row] = costs[row] * get_cost_factor(row);
-    const proto::CoresetOutcome outcome =
+    proto::PlanForecast forecast;
+    *forecast.mutable_outcome() =
         CoresetSelector(reservoir, reservoir.weights, anchors.get_row_count()).forecast_outcome(header);
-    return find_coreset_renewal_reason(plan, {&header, 1}, {&outcome, 1}).value_or("none");
+    forecast.set_explained_share(explained_share);
+    try {
+      check_coreset_forecast(plan, {&coreset_plan, 1}, {&forecast, 1});
+    } catch (const StalePlan& stale) {
+      return stale.reason;
+    }
+    return std::string("none");
   };
 
   EXPECT_EQ(find_reason([](std::size_t) { return 1.05F; }), "none");
@@ -144,6 +154,8 @@ TEST_F(CoresetSelectionTest, PlanIsRenewedIfItsCoresetGrowsOrItsMeanCostsAreTooL
   // The cost moves to one anchor, whose rows the reservoir cannot sample more often.
   EXPECT_THAT(find_reason([](std::size_t row) { return row % kClusterCount == 0 ? 30.0F : 0.7F; }),
               testing::HasSubstr("estimated_error"));
+  explained_share = 1;
+  EXPECT_THAT(find_reason([](std::size_t) { return 1.0F; }), testing::HasSubstr("estimated_error"));
 }
 
 TEST_F(CoresetSelectionTest, LargerCoresetContainsTheSmallerOne) {

@@ -6,6 +6,7 @@
 #include <numeric>
 #include <ranges>
 
+#include "algorithm/plan/job_plan.h"
 #include "algorithm/plan/random_step.h"
 #include "base/random.h"
 #include "kernels/distance.h"
@@ -84,6 +85,11 @@ double estimate_explained_share(const Reservoir& reservoir, MatrixView anchors, 
   }
   const double cost = std::accumulate(costs.begin(), costs.end(), 0.0);
   return std::clamp(1 - cost / 2 / static_cast<double>(query_count), 0.0, 1.0);
+}
+
+double estimate_explained_share(const Reservoir& reservoir, MatrixView anchors, const proto::RegionSetup& setup) {
+  return estimate_explained_share(reservoir, anchors, JobPlan(setup.job()).error_budget,
+                                  RandomStream{setup.job().seed(), setup.region_index()}.draw_bits());
 }
 
 }  // namespace coreset

@@ -4,6 +4,7 @@
 
 #include "algorithm/plan/error_budget.h"
 #include "algorithm/reservoir/reservoir.h"
+#include "proto/setup.pb.h"
 
 namespace coreset {
 
@@ -12,5 +13,7 @@ namespace coreset {
 // too weak to detect.
 double estimate_explained_share(const Reservoir& reservoir, MatrixView anchors, const ErrorBudget& budget,
                                 std::uint64_t seed);
+// With the budget and the seed of the region's job.
+double estimate_explained_share(const Reservoir& reservoir, MatrixView anchors, const proto::RegionSetup& setup);
 
 }  // namespace coreset

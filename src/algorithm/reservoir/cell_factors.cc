@@ -55,6 +55,13 @@ ByCertainty match_total(const ByCertainty& weights, double total, bool has_weigh
 
 }  // namespace
 
+void CellWeights::move_unsampled_weight(std::size_t cell, std::size_t receiving_cell) {
+  const double total = std::min(totals[cell], sampled[cell].certain + kMaxFactor * sampled[cell].uncertain);
+  totals[receiving_cell] += totals[cell] - total;
+  totals[cell] = total;
+  depleted_cells.insert(cell);
+}
+
 proto::ReservoirSummary summarize_cell_weights(const Reservoir& reservoir, std::span<const double> cell_weights,
                                                bool is_estimate) {
   std::vector<double> certain_weights;
@@ -91,7 +98,7 @@ CellWeights merge_cell_weights(std::span<const proto::ReservoirSummary> summarie
 
 proto::CellFactors compute_cell_factors(const CellWeights& cell_weights, double total_weight, bool has_weights,
                                         std::optional<double> sample_count) {
-  const auto& [sampled, totals] = cell_weights;
+  const auto& [sampled, totals, depleted_cells] = cell_weights;
   const auto get_remainder = [&](std::size_t cell) {
     const ByCertainty& weights = sampled[cell];
     return weights.certain + weights.uncertain > 0 ? std::max(0.0, totals[cell] - weights.certain) : 0;
@@ -107,15 +114,17 @@ proto::CellFactors compute_cell_factors(const CellWeights& cell_weights, double 
   double uncertain_weight = 0;
   double rounded_weight = 0;
   for (std::size_t cell = 0; cell < sampled.size(); ++cell) {
-    const ByCertainty factors = match_total(
-        sampled[cell], correction.certain * sampled[cell].certain + correction.uncertain * get_remainder(cell),
-        has_weights);
+    const auto [certain, uncertain] = sampled[cell];
+    const double remainder = correction.uncertain * get_remainder(cell);
+    const ByCertainty factors = depleted_cells.contains(cell)
+                                    ? ByCertainty{correction.certain, uncertain > 0 ? remainder / uncertain : 0}
+                                    : match_total(sampled[cell], correction.certain * certain + remainder, has_weights);
     certain_factors.push_back(factors.certain);
     uncertain_factors.push_back(
         sample_count ? round_sampled_value(factors.uncertain, *sample_count / static_cast<double>(sampled.size()))
                      : factors.uncertain);
-    uncertain_weight += factors.uncertain * sampled[cell].uncertain;
-    rounded_weight += uncertain_factors.back() * sampled[cell].uncertain;
+    uncertain_weight += factors.uncertain * uncertain;
+    rounded_weight += uncertain_factors.back() * uncertain;
   }
   proto::CellFactors result;
   result.set_is_rounded(sample_count.has_value());

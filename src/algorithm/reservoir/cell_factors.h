@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <optional>
+#include <set>
 #include <span>
 #include <vector>
 
@@ -20,8 +21,13 @@ struct ByCertainty {
 
 // Over all regions, with one entry per cell.
 struct CellWeights {
+  // For a cell with too few samples to estimate its weight. Its certain rows then keep their weights, those of its
+  // other rows at most double, and `receiving_cell` gets the rest.
+  void move_unsampled_weight(std::size_t cell, std::size_t receiving_cell);
+
   std::vector<ByCertainty> sampled;
-  std::vector<double> totals;  // Estimates the weight of all rows.
+  std::vector<double> totals;            // Estimates the weight of all rows.
+  std::set<std::size_t> depleted_cells;  // Given to move_unsampled_weight.
 };
 
 // `cell_weights` is each cell's weight over all rows of the region. If it is an estimate, the summary is rounded.

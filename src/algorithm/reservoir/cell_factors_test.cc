@@ -61,6 +61,22 @@ TEST(CellFactorsTest, UnsampledWeightBesideAHeavyRowDoesNotInflateALightOne) {
               ElementsAre(DoubleNear(1e9 + 998, 1e-3), DoubleNear(2, 1e-3), DoubleNear(200, 1e-3)));
 }
 
+TEST(CellFactorsTest, DepletedCellKeepsItsCertainWeightAndPassesOnWhatItsSamplesCannotRepresent) {
+  const auto rescale_depleted_cell = [](double uncertain_weight, double cell_weight) {
+    const Reservoir reservoir{.weights = {1, uncertain_weight, 200},
+                              .sample_counts = {1, 1, 1},
+                              .relative_variances = {0, 0.5, 0.5},
+                              .cells = {0, 0, 1}};
+    const std::vector summaries{summarize_cell_weights(reservoir, std::vector{cell_weight, 200.0}, false)};
+    CellWeights cells = merge_cell_weights(summaries, 2);
+    cells.move_unsampled_weight(0, 1);
+    return rescale_weights(reservoir, compute_cell_factors(cells, cell_weight + 200, false, std::nullopt));
+  };
+
+  EXPECT_THAT(rescale_depleted_cell(10, 101), ElementsAre(1, 20, 280));
+  EXPECT_THAT(rescale_depleted_cell(64, 3), ElementsAre(1, 2, 200));
+}
+
 TEST(CellFactorsTest, WeightedRowsShareOneFactorOnlyIfCertainRowsDominate) {
   EXPECT_THAT(rescale_three_rows({1e9, 1, 200}, {1e9 + 1000, 200, 0}, 1e9 + 2000, true),
               ElementsAre(DoubleNear(1e9 + 1799, 1e-3), DoubleNear(1, 1e-3), DoubleNear(200, 1e-3)));

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "algorithm/reservoir/cell_factors.h"
+#include "algorithm/sampling/plan_validity.h"
 #include "algorithm/sampling/region_totals.h"
 #include "algorithm/sampling/reservoir_collector.h"
 #include "algorithm/sampling/sampling_driver.h"
@@ -85,6 +86,7 @@ class MemoryRegion final : public SiteChannel {
 
   std::deque<SiteSampler> sites;
   ReservoirInputs inputs;
+  std::optional<proto::RegionHeader> inherited_header;
   MemorySliceCache cache;
   std::optional<ReservoirCollector> collector;
 };
@@ -136,7 +138,10 @@ class MemoryRegions final : public RegionChannel {
         continue;
       }
       ReservoirCollector& collector = region.collector.emplace(region.inputs, region.cache);
-      replies.push_back(collector.collect_reservoir(region, request.collect()).SerializeAsString());
+      proto::ReservoirSummary summary = collector.collect_reservoir(region, request.collect());
+      if (region.inherited_header && summary.outcome() == proto::ReservoirSummary::COLLECTED)
+        summary.set_forecast(forecast_plan(collector.get_sample(), *region.inherited_header).SerializeAsString());
+      replies.push_back(summary.SerializeAsString());
     }
     return replies;
   }

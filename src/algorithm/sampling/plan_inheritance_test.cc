@@ -109,7 +109,31 @@ TEST(PlanInheritanceTest, PlanIsStaleOnceTheDayThatHidTightClustersHasLeft) {
   for (std::size_t row = 0; row < kDayRowCount; ++row) data.add_noise(row, 4000);
   const TestRun first = run_night(data);
   ASSERT_LT(first.outcome.seeding.index_row_count(), kFirstNewRow / 2);
-  EXPECT_THAT([&] { run_night(data, &first); }, ThrowsMessage<StalePlan>(HasSubstr("too tight for the depth")));
+  const TestRun second = run_night(data, &first);
+  proto::ReservoirPlan plan = first.outcome.plan;
+  plan.set_centers_cost(first.estimate_cost(data.centers));
+
+  EXPECT_NO_THROW(check_final_centers(plan, 0.6 * plan.centers_cost(), /*estimated_error=*/0));
+  EXPECT_THAT([&] { check_final_centers(plan, second.estimate_cost(data.centers), /*estimated_error=*/0); },
+              ThrowsMessage<StalePlan>(HasSubstr("times the cost")));
+}
+
+// A quarter of the first day is a tight group, which has `offset` in the first column. The new day has one such row.
+TestData make_shrinking_group(float offset) {
+  TestData data;
+  for (std::size_t row = 0; row <= kDayRowCount / 4; ++row) {
+    const std::span<float> values = data.rows.get_row(row < kDayRowCount / 4 ? row : kFirstNewRow);
+    for (float& value : values) value *= 0.01F;
+    values[0] += offset;
+  }
+  return data;
+}
+
+TEST(PlanInheritanceTest, GroupThatShrinksToOneRowMakesThePlanStaleOnlyIfItIsDistant) {
+  expect_stale_plan(make_shrinking_group(10'000), "has shrunk");
+
+  TestData data = make_shrinking_group(15);
+  expect_accurate_second_night(data);
 }
 
 TEST(PlanInheritanceTest, NewClusterWithoutSeedsStopsTheCollection) {

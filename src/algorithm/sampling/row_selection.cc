@@ -35,7 +35,6 @@ proto::SampleTotals sum_rows(const IndexSample& rows, const RateTable& rates, st
   proto::SampleTotals totals;
   std::vector<double> cell_weights(rates.get_cell_count());
   double total_cost = 0;
-  double variance = 0;
   for (const RowRange& range : ranges) {
     report_progress();
     auto selected = range.selected.begin();
@@ -48,15 +47,12 @@ proto::SampleTotals sum_rows(const IndexSample& rows, const RateTable& rates, st
       if (!is_selected || decode_rate(selected->second.rate_code) < 1) cell_weights[cell] += row.weight / probability;
       selected += is_selected ? 1 : 0;
       total_cost += row.weight / probability * cost;
-      if (const double rate = rates.compute_cost_rate(cell, cost, row.weight); probability < std::min(1.0, rate))
-        variance += compute_added_variance(rate, probability) / probability;
       if (row.weight != 1) totals.set_has_weights(true);
     }
     totals.set_index_row_count(totals.index_row_count() + range.end - range.begin);
     totals.set_sample_size(totals.sample_size() + range.selected.size());
   }
   totals.set_cost(total_cost);
-  totals.set_added_variance(variance);
   encode_cell_weights(cell_weights, /*is_estimate=*/!rows.has_all_rows(), totals);
   return totals;
 }

@@ -25,13 +25,6 @@ inline RowSelection select_row(const IndexSample& rows, const RateTable& rates, 
   return {rate_code, rows.get_key(row) / std::min(1.0, decode_rate(rate_code))};
 }
 
-// A row of rate r adds r to the variance if it is sampled at that rate, and r²/π if its index probability π is lower.
-// `cost_rate` leaves out the cells' equal share. That protects a cell that is far from all others, and such a cell has
-// high scores. Requires `probability` below `cost_rate` and 1.
-inline double compute_added_variance(double cost_rate, double probability) {
-  return cost_rate * (cost_rate / decode_rate(encode_rate(probability, probability)) - 1);
-}
-
 struct SliceSelection {
   std::vector<std::pair<const IndexSample::Row*, SampleHeader>> rows;  // Without value hashes.
   proto::SampleTotals totals;

@@ -35,7 +35,6 @@ void TotalsSum::add_totals(const proto::SampleTotals& part) {
   }
   proto::SampleTotals& sum = *totals.mutable_sample();
   sum.set_cost(sum.cost() + part.cost());
-  sum.set_added_variance(sum.added_variance() + part.added_variance());
   sum.set_has_weights(sum.has_weights() || part.has_weights());
   sum.set_index_row_count(sum.index_row_count() + part.index_row_count());
   sum.set_zero_vector_count(sum.zero_vector_count() + part.zero_vector_count());

@@ -11,6 +11,7 @@
 #include "algorithm/reservoir/cell_factors.h"
 #include "algorithm/sampling/measurement.h"
 #include "algorithm/sampling/plan_inheritance.h"
+#include "algorithm/sampling/plan_validity.h"
 #include "algorithm/sampling/region_totals.h"
 #include "algorithm/sampling/sample_totals.h"
 #include "algorithm/sampling/sampling_log.h"
@@ -148,7 +149,8 @@ class SamplingDriver {
   ReservoirOutcome check_plan(const proto::ReservoirPlan& plan, std::span<const RegionPartitions> partitions,
                               std::span<const proto::ReservoirSummary> summaries) {
     outcome_.plan = plan;
-    depth_ = SamplingLog(plan.entries()).get_depth();
+    log_ = SamplingLog(plan.entries());
+    depth_ = log_.get_depth();
     outcome_.seeding.set_seed_count(plan.seed_count());
     for (const auto [summary, region] : std::views::zip(summaries, partitions)) {
       if (summary.outcome() == proto::ReservoirSummary::SAMPLE_TOO_LARGE)
@@ -156,14 +158,14 @@ class SamplingDriver {
       if (summary.outcome() != proto::ReservoirSummary::COLLECTED)
         throw StalePlan(fmt::format("many rows of region={} are far from its anchors", region.region));
       outcome_.seeding.set_read_size_bytes(outcome_.seeding.read_size_bytes() + summary.read_size_bytes());
-      outcome_.forecasts.push_back(parse_message<proto::CoresetOutcome>(summary.forecast()));
+      outcome_.forecasts.push_back(parse_message<proto::PlanForecast>(summary.forecast()));
     }
     const TotalsSum sum = sum_totals(summaries);
-    const CellWeights cells = merge_cell_weights(summaries, plan.seed_count());
-    describe_reservoirs(summaries, sum, cells);
     check_inherited_sample(sum.totals.sample(),
                            static_cast<double>(std::reduce(plan.sample_sizes().begin(), plan.sample_sizes().end())));
-    check_inherited_cells(cells, sum.totals.sample().has_weights());
+    CellWeights cells = merge_cell_weights(summaries, plan.seed_count());
+    check_cell_rates(job_, log_, outcome_.forecasts, cells);
+    describe_reservoirs(summaries, sum, cells);
     return outcome_;
   }
 
@@ -176,25 +178,13 @@ class SamplingDriver {
     regions_.append_entry(entry);
   }
 
-  // Repeats the tests that the plan passed when it was made, with some slack.
   void check_inherited_sample(const proto::SampleTotals& totals, double planned_size) const {
-    if (is_underflow(totals.cost() / outcome_.total_weight) || is_underflow(outcome_.plan.mean_cost()))
+    if (is_underflow(totals.cost() / compute_total_weight(measurement_, index_plan_.transform())) ||
+        is_underflow(outcome_.plan.mean_cost()))
       throw StalePlan("the seeds leave no cost by which to sample");
-    if (compute_cost_depth(totals.cost()) > kMaxPlanGrowth * depth_)
-      throw StalePlan("the clusters have become too tight for the depth");
-    if (totals.added_variance() > kMaxPlanGrowth * kMaxAddedVariance * reservoir_size_)
-      throw StalePlan("the index sample adds too much variance at the depth");
     const double size_ratio = static_cast<double>(totals.sample_size()) / planned_size;
-    if (size_ratio > kMaxPlanGrowth || size_ratio < 1 / kMaxPlanGrowth)
+    if (size_ratio > kMaxPlanGrowth)
       throw StalePlan(fmt::format("the reservoir has {:.2f} times the planned rows", size_ratio));
-  }
-
-  // A cell that is far from the others needs its samples however little weight it has left, and no total shows that.
-  void check_inherited_cells(const CellWeights& cells, bool has_weights) const {
-    const std::vector certain_weights(std::from_range, cells.sampled | std::views::transform(&ByCertainty::certain));
-    const std::size_t count = count_undersampled_cells(SamplingLog(outcome_.plan.entries()).get_rates(),
-                                                       reservoir_size_, cells.totals, certain_weights, has_weights);
-    if (count > 0) throw StalePlan(fmt::format("cell_count={} cells have shrunk to too few sampled rows", count));
   }
 
   // Equal rows merge only within a slice, so data with few distinct rows, or a reservoir that travels whole, has one.

@@ -56,7 +56,7 @@ struct ReservoirOutcome {
   std::vector<RegionSlices> slices;
   // Empty unless the plan is inherited. A region whose reservoir was empty has a header without fields.
   std::vector<proto::RegionHeader> inherited_headers;
-  std::vector<proto::CoresetOutcome> forecasts;  // Likewise.
+  std::vector<proto::PlanForecast> forecasts;  // Likewise.
 };
 
 // Throws kInvalidArgument if fewer than k rows remain after the transform.

@@ -264,13 +264,6 @@ TEST(SamplingTest, DepthCheckPredictsTheVarianceOfADeeperRead) {
   EXPECT_NEAR(first.variances(0), expected_variance, 0.1 * expected_variance);
   EXPECT_NEAR(first.variances(2), second.variances(0), 0.1 * second.variances(0));
   EXPECT_EQ(first.variances(5), 0);
-  // An inherited plan repeats the check from the slices' totals.
-  proto::SamplingRequest request;
-  const PartitionRuns runs = encode_partition_runs({1});
-  request.mutable_totals()->add_slices()->mutable_index_runs()->Assign(runs.begin(), runs.end());
-  const auto totals = parse_message<proto::SampleTotalsReply>(regions.regions[0].sites[0].handle_request(request));
-  ASSERT_GT(second.variances(0), 0);
-  EXPECT_NEAR(totals.slices(0).added_variance() / second.variances(0), 1, 1e-9);
   EXPECT_NEAR(first.sample_size_increments(0), 0.92 * 5000, 300);
 }
 

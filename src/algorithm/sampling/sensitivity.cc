@@ -20,8 +20,6 @@ constexpr double kMaxOutlierShare = 0.5;
 // Cells divide this part of the rest equally. The other part goes half by a row's cost and half by its cell's mean
 // cost, as in Bansal et al., "Sensitivity Sampling for k-Means".
 constexpr double kEqualCellShare = 0.3;
-// An equal share is 238 samples or more, of which the coreset keeps an eighth. A third of that is still 10 rows.
-constexpr double kMaxCellShrinkage = 3;
 
 constexpr std::array<double, 4> kQuarterOctaves{1, 1.189207115002721, 1.4142135623730951, 1.681792830507429};
 constexpr double kEighthOctave = 1.0905077326652577;
@@ -132,18 +130,8 @@ std::string compute_added_cell_rates(const proto::SamplingRates& rates, const Ce
   return codes;
 }
 
-std::size_t count_undersampled_cells(const proto::SamplingRates& rates, double sample_size,
-                                     std::span<const double> cell_weights, std::span<const double> certain_weights,
-                                     bool has_weights) {
-  const std::vector<double> cell_rates = decode_cell_table(rates.cell_rates(), cell_weights.size());
-  const double equal_size = sample_size * (1 - kScoreShare) * kEqualCellShare / static_cast<double>(cell_rates.size());
-  std::size_t count = 0;
-  for (const auto [rate, weight, certain_weight] : std::views::zip(cell_rates, cell_weights, certain_weights)) {
-    // A row of weight 1 yields at most one sample.
-    const double expected_size = has_weights ? equal_size : std::min(equal_size, weight);
-    count += kMaxCellShrinkage * rate * weight < expected_size && kMaxCellShrinkage * certain_weight < weight ? 1 : 0;
-  }
-  return count;
+double compute_equal_cell_size(double sample_size, std::size_t cell_count) {
+  return sample_size * (1 - kScoreShare) * kEqualCellShare / static_cast<double>(cell_count);
 }
 
 RateTable::RateTable(const proto::SamplingRates& rates, std::size_t cell_count)

@@ -39,12 +39,8 @@ struct CellCountSums {
                                                    const CellCountSums& unsaturated_counts, double min_sample_size,
                                                    double max_sample_size);
 
-// Returns the number of cells that have lost so much weight since `rates` were computed for `sample_size` that they
-// expect under a third of their equal share of the samples, and that new rates would sample three times as densely.
-// `certain_weights` is the part of `cell_weights` that is sampled with certainty.
-[[nodiscard]] std::size_t count_undersampled_cells(const proto::SamplingRates& rates, double sample_size,
-                                                   std::span<const double> cell_weights,
-                                                   std::span<const double> certain_weights, bool has_weights);
+// Returns the samples that those rates give each cell at least, whatever its weight and cost.
+[[nodiscard]] double compute_equal_cell_size(double sample_size, std::size_t cell_count);
 
 // Decoded SamplingRates. Immutable and thread-safe.
 class RateTable {
@@ -70,6 +66,9 @@ class RateTable {
   }
 
   [[nodiscard]] std::size_t get_cell_count() const { return cell_rates_.size(); }
+  // Samples per unit of weight, and per unit of weighted cost.
+  [[nodiscard]] double get_cell_rate(std::size_t cell) const { return cell_rates_[cell]; }
+  [[nodiscard]] double get_cost_rate() const { return cost_rate_; }
   [[nodiscard]] double get_mean_cost(std::uint32_t cell) const { return mean_costs_[cell]; }
 
  private:

@@ -25,6 +25,13 @@ constexpr std::size_t kBlockRowCount = 256;
 // many rows fail to decode against their reference, which is another row of the cell.
 constexpr double kReferenceCostFactor = 0.3;
 
+// A row of rate r adds r to the variance if it is sampled at that rate, and r²/π if its index probability π is lower.
+// `cost_rate` leaves out the cells' equal share. That protects a cell that is far from all others, and such a cell has
+// high scores. Requires `probability` below `cost_rate` and 1.
+double compute_added_variance(double cost_rate, double probability) {
+  return cost_rate * (cost_rate / decode_rate(encode_rate(probability, probability)) - 1);
+}
+
 // Counts a row at the first doubling of the rates that samples it.
 void count_sample(double relative_key, proto::DepthCheck& check) {
   const int doubling_count = relative_key < 1 ? 0 : std::ilogb(relative_key) + 1;

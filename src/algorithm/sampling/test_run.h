@@ -6,6 +6,7 @@
 #include <optional>
 #include <ranges>
 
+#include "algorithm/coreset/coreset_selection.h"
 #include "algorithm/reservoir/test_slices.h"
 #include "algorithm/sampling/memory_regions.h"
 #include "algorithm/sampling/plan_inheritance.h"
@@ -105,7 +106,12 @@ struct TestRun {
     for (auto [region, previous, slices] :
          std::views::zip(nodes->regions, earlier.nodes->regions, earlier.outcome.slices)) {
       *stored.add_regions() = slices.stored;
-      region.inputs.anchors = previous.collector->get_sample().inputs.anchors;
+      const RegionSample& sample = previous.collector->get_sample();
+      region.inputs.anchors = sample.inputs.anchors;
+      // The coreset has the fewest rows that a plan can give it.
+      *region.inherited_header.emplace().mutable_plan() =
+          CoresetSelector(sample.reservoir, sample.reservoir.weights, sample.anchors.get_row_count()).freeze_plan({});
+      region.inherited_header->set_dimension(kDimension);
       region.cache = previous.cache;
     }
     check_plan_partitions(job, nodes->partitions, stored);

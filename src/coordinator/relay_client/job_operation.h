@@ -4,6 +4,7 @@
 #include <functional>
 #include <mutex>
 #include <stop_token>
+#include <string>
 
 #include "base/error.h"
 #include "base/task_context.h"
@@ -52,6 +53,10 @@ class JobOperation {
     }
   }
 
+  // Steps that a job repeats under another plan need other checkpoints. No task may be running.
+  void set_checkpoint_prefix(std::string prefix) { checkpoint_prefix_ = std::move(prefix); }
+  [[nodiscard]] std::string get_checkpoint_key(const std::string& name) const { return checkpoint_prefix_ + name; }
+
   const proto::JobSpecification& specification;
   const JobDependencies& dependencies;
   ByteLedger& ledger;
@@ -63,6 +68,7 @@ class JobOperation {
   TaskScope scope_{{.stop_token = dependencies.stop_token}};
   mutable std::mutex mutex_;
   std::exception_ptr first_failure_;
+  std::string checkpoint_prefix_;
 };
 
 }  // namespace coreset

@@ -411,7 +411,8 @@ std::vector<std::string> call_regions(JobOperation& operation, const RegionClien
                                       const std::function<proto::RelayRequest(std::size_t)>& make_call) {
   JobContext& context = operation.dependencies.context;
   operation.check_running();
-  if (const auto stored = checkpoint_key.empty() ? std::nullopt : context.load_blob(checkpoint_key)) {
+  const std::string key = operation.get_checkpoint_key(checkpoint_key);
+  if (const auto stored = checkpoint_key.empty() ? std::nullopt : context.load_blob(key)) {
     for (const auto& region : regions) region->assume_log_delivered();
     const auto checkpoint = parse_message<proto::StepCheckpoint>(*stored);
     return {checkpoint.payloads().begin(), checkpoint.payloads().end()};
@@ -426,7 +427,7 @@ std::vector<std::string> call_regions(JobOperation& operation, const RegionClien
   if (!checkpoint_key.empty()) {
     proto::StepCheckpoint checkpoint;
     checkpoint.mutable_payloads()->Assign(payloads.begin(), payloads.end());
-    context.store_blob(checkpoint_key, checkpoint.SerializeAsString());
+    context.store_blob(key, checkpoint.SerializeAsString());
   }
   return payloads;
 }

@@ -21,7 +21,7 @@ QuantizedRows RowCache::CachedParts::decode_rows() const {
 }
 
 void RowCache::add_job(BlobReader& blobs, int attempt_count) {
-  for (int attempt = attempt_count - 1; attempt >= 0; --attempt) {
+  for (int attempt = attempt_count - 1; attempt >= kInheritedAttempt; --attempt) {
     try {
       if (auto keys = RegionKeys::load_keys(blobs, attempt, region_))
         sources_.emplace_back(blobs, std::move(*keys), dimension_);

@@ -47,7 +47,9 @@ std::unique_ptr<const PartCodec> load_codec(BlobReader& blobs, const std::string
 }
 
 std::optional<proto::RegionHeader> load_plan_header(const SourceJob& source, const std::string& region) {
-  const int attempt = static_cast<int>(source.result.accuracy().attempt_count()) - 1;
+  const int attempt = source.result.plan().is_inherited()
+                          ? kInheritedAttempt
+                          : static_cast<int>(source.result.accuracy().attempt_count()) - 1;
   try {
     const std::optional<RegionKeys> keys = RegionKeys::load_keys(source.coreset_blobs, attempt, region);
     if (!keys) return std::nullopt;

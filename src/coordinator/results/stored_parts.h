@@ -18,6 +18,8 @@ inline constexpr const char* kResultKey = "result";
 inline constexpr std::uint32_t kResultFormatVersion = 4;
 // A job selects a larger coreset if the estimated error of the previous one exceeds ε.
 inline constexpr int kMaxAttemptCount = 3;
+// The coreset of an inherited plan precedes those attempts, so a job that abandons the plan still has all of them.
+inline constexpr int kInheritedAttempt = -1;
 
 // The blob with the proto::PartIndex of a region. A job that is not done keeps it too, for the row cache.
 std::string get_index_key(int attempt, const std::string& region);

@@ -75,21 +75,31 @@ proto::JobResult cluster_rows(JobOperation& operation, RegionClients& regions, s
   if (sources.plan_source != nullptr && sources.can_reuse_rows) decoded_parts.start_prefetch(*sources.plan_source);
   ReservoirSteps steps(operation, regions, setups);
   InitialCenters initial_centers;
-  const ReservoirOutcome outcome = steps.sample_rows(sources, [&](const MeasureOutcome& rows) {
+  const ReservoirSteps::GetCenters get_initial_centers = [&](const MeasureOutcome& rows) {
     const proto::RowTransform& units = rows.index_plan.transform();
-    job.set_has_unit_centers(decode_transform(units, job.dimension()).has_unit_centers());
+    const ColumnTransform decoded_units = decode_transform(units, job.dimension());
+    job.set_has_unit_centers(decoded_units.has_unit_centers());
     initial_centers = prepare_initial_centers(sources.warm_start, job, units, merge_all_moments(rows.measurement));
+    // Centers that no job has refined, as those of a recluster job, may be far from converged.
+    initial_centers.is_final =
+        sources.is_warm_start_final && sources.warm_start->result.solver().refinement_round_count() > 0 &&
+        decode_transform(sources.warm_start->result.transform(), job.dimension()).origin == decoded_units.origin;
     return initial_centers.centers.get_view();
-  });
+  };
+  ReservoirOutcome outcome = steps.sample_rows(sources, get_initial_centers);
+  const auto summarize_outcome = [&] {
+    return summarize_reservoirs(operation, regions,
+                                {job, outcome.transform, sources, initial_centers, steps, decoded_parts}, outcome);
+  };
+  auto summary = summarize_outcome();
+  if (!summary) {
+    outcome = steps.renew_plan(summary.error(), get_initial_centers);
+    summary = summarize_outcome();
+  }
+  proto::JobResult result = std::move(summary).value();
   const MeasureOutcome& measured = steps.get_measured();
-  const proto::RowTransform& transform = measured.index_plan.transform();
+  const proto::RowTransform& transform = outcome.transform;
   const ColumnTransform column_transform = decode_transform(transform, job.dimension());
-  // Centers that no job has refined, as those of a recluster job, may be far from converged.
-  initial_centers.is_final =
-      sources.is_warm_start_final && sources.warm_start->result.solver().refinement_round_count() > 0 &&
-      decode_transform(sources.warm_start->result.transform(), job.dimension()).origin == column_transform.origin;
-  proto::JobResult result = summarize_reservoirs(
-      operation, regions, {job, transform, sources, initial_centers, steps, decoded_parts}, outcome);
   steps.store_plan(outcome, result);
   const RoundingOutcome rounding = check_rounding_errors(job, measured, outcome, result.estimated_cost());
   result.set_has_float64_coreset(

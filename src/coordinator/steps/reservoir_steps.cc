@@ -10,6 +10,8 @@
 #include "algorithm/refinement/center_refinement.h"
 #include "algorithm/refinement/shared_centers.h"
 #include "algorithm/sampling/plan_inheritance.h"
+#include "algorithm/sampling/plan_validity.h"
+#include "algorithm/sampling/rounding_check.h"
 #include "algorithm/sampling/site_channel.h"
 #include "base/matrix_operations.h"
 #include "base/message.h"
@@ -19,16 +21,13 @@ namespace coreset {
 namespace {
 
 constexpr const char* kPlanKey = "plan";
-constexpr std::uint32_t kPlanFormatVersion = 1;
+constexpr std::uint32_t kPlanFormatVersion = 2;
 // A relay that has restarted needs all earlier differences of the centers. Beyond these limits they start from zero
 // again.
 constexpr std::size_t kMaxCenterSizeRatio = 4;
 constexpr int kMaxCenterEntryCount = 64;
 
 proto::StoredPlan load_plan(const SourceJob& source) {
-  // Otherwise each enlargement would raise the size to which later coresets are compared.
-  if (source.result.plan().is_inherited() && source.result.accuracy().attempt_count() > 1)
-    throw StalePlan("the warm-start job had to enlarge the coreset of its inherited plan");
   std::optional<std::string> blob;
   try {
     blob = source.coreset_blobs.load_blob(kPlanKey);
@@ -85,32 +84,58 @@ ReservoirOutcome ReservoirSteps::inherit_plan(const SourceJob& source, const Get
   ReservoirOutcome outcome =
       inherit_reservoirs(*this, job_, operation_.specification.parameters(), partitions_, earlier, measured_);
 
-  std::vector<proto::RegionHeader> used_headers;
-  std::vector<proto::CoresetOutcome> forecasts;
+  std::vector<proto::CoresetPlan> plans;
+  std::vector<proto::PlanForecast> forecasts;
   for (std::size_t region = 0; region < regions_.size(); ++region) {
     if (outcome.region_row_counts[region] == 0) continue;
     if (!headers[region].has_plan())
       throw StalePlan(fmt::format("region={} has no stored anchors", partitions_[region].region));
-    *used_headers.emplace_back().mutable_plan() = headers[region].plan();
+    plans.push_back(headers[region].plan());
     forecasts.push_back(outcome.forecasts[region]);
   }
-  if (const auto reason = find_coreset_renewal_reason(JobPlan(job_), used_headers, forecasts)) throw StalePlan(*reason);
+  check_coreset_forecast(JobPlan(job_), plans, forecasts);
   outcome.inherited_headers = std::move(headers);
-  *measured_.value().index_plan.mutable_transform() = outcome.transform;
+  *inherited_measured_.emplace(measured_.value()).index_plan.mutable_transform() = outcome.transform;
+  operation_.set_checkpoint_prefix("inherited/");
   initial_centers_ = get_initial_centers(get_measured());
   return outcome;
 }
 
 ReservoirOutcome ReservoirSteps::sample_rows(const JobSources& sources, const GetCenters& get_initial_centers) {
-  if (sources.plan_source != nullptr) {
-    try {
-      return inherit_plan(*sources.plan_source, get_initial_centers);
-    } catch (const StalePlan& stale) {
-      spdlog::info("job_id={} makes a new plan: {}", operation_.specification.job_id(), stale.reason);
-      origin_.set_renewal_reason(stale.reason);
-      if (origin_.is_inherited()) append_setups();
-    }
+  if (sources.plan_source == nullptr) return make_plan(get_initial_centers);
+  std::string reason;
+  try {
+    return inherit_plan(*sources.plan_source, get_initial_centers);
+  } catch (const StalePlan& stale) {
+    reason = stale.reason;
   }
+  return renew_plan(reason, get_initial_centers);
+}
+
+std::optional<std::string> ReservoirSteps::find_renewal_reason(const ReservoirOutcome& outcome, double cost,
+                                                               double estimated_error) const {
+  try {
+    check_final_centers(outcome.plan, cost, estimated_error);
+    // The errors depend on the plan's origin and rates, so a new plan may avoid the refusal.
+    std::ignore = check_rounding_errors(job_, get_measured(), outcome, cost);
+  } catch (const StalePlan& stale) {
+    return stale.reason;
+  } catch (const Error&) {
+    return "the rounding errors are too large for the centers' cost";
+  }
+  return std::nullopt;
+}
+
+ReservoirOutcome ReservoirSteps::renew_plan(const std::string& reason, const GetCenters& get_initial_centers) {
+  spdlog::info("job_id={} makes a new plan: {}", operation_.specification.job_id(), reason);
+  origin_.set_renewal_reason(reason);
+  if (origin_.is_inherited()) append_setups();
+  operation_.set_checkpoint_prefix("");
+  inherited_measured_.reset();
+  return make_plan(get_initial_centers);
+}
+
+ReservoirOutcome ReservoirSteps::make_plan(const GetCenters& get_initial_centers) {
   origin_.set_is_inherited(false);
   origin_.set_job_id(operation_.specification.job_id());
   center_differences_.clear();
@@ -163,6 +188,7 @@ void ReservoirSteps::store_plan(const ReservoirOutcome& outcome, proto::JobResul
   stored.set_format_version(kPlanFormatVersion);
   stored.set_job_id(origin_.job_id());
   *stored.mutable_plan() = outcome.plan;
+  if (!origin_.is_inherited()) stored.mutable_plan()->set_centers_cost(result.estimated_cost());
   for (const RegionSlices& slices : outcome.slices) *stored.add_regions() = slices.stored;
   stored.mutable_center_differences()->Assign(center_differences_.begin(), center_differences_.end());
   operation_.dependencies.context.store_blob(kPlanKey, stored.SerializeAsString());

@@ -29,7 +29,17 @@ class ReservoirSteps final : private RegionChannel {
   [[nodiscard]] ReservoirOutcome sample_rows(const JobSources& sources, const GetCenters& get_initial_centers);
 
   // The others follow sample_rows. This has the transform of the job's plan.
-  [[nodiscard]] const MeasureOutcome& get_measured() const { return measured_.value(); }
+  [[nodiscard]] const MeasureOutcome& get_measured() const {
+    return inherited_measured_ ? *inherited_measured_ : measured_.value();
+  }
+
+  // Returns why the job must abandon the inherited plan of `outcome`, given the `cost` of its final centers without the
+  // value scale, and their `estimated_error`. Returns nothing if it may keep the plan.
+  [[nodiscard]] std::optional<std::string> find_renewal_reason(const ReservoirOutcome& outcome, double cost,
+                                                               double estimated_error) const;
+
+  // Abandons the inherited plan, and returns what sample_rows would have without it.
+  [[nodiscard]] ReservoirOutcome renew_plan(const std::string& reason, const GetCenters& get_initial_centers);
 
   // Precedes the first refinement round. Returns the centers that all relays then have: under an inherited plan those
   // of a warm `solution`, and otherwise the initial ones.
@@ -57,6 +67,7 @@ class ReservoirSteps final : private RegionChannel {
   void send_initial_centers(double mean_cost);
   // Throws StalePlan.
   [[nodiscard]] ReservoirOutcome inherit_plan(const SourceJob& source, const GetCenters& get_initial_centers);
+  [[nodiscard]] ReservoirOutcome make_plan(const GetCenters& get_initial_centers);
 
   JobOperation& operation_;
   const RegionClients& regions_;
@@ -65,6 +76,7 @@ class ReservoirSteps final : private RegionChannel {
   std::vector<RegionPartitions> partitions_;
   std::size_t call_count_ = 0;
   std::optional<MeasureOutcome> measured_;
+  std::optional<MeasureOutcome> inherited_measured_;  // With the transform of the inherited plan, while that is in use.
   proto::PlanOrigin origin_;
   Float64MatrixView initial_centers_;
   std::vector<proto::EncodedAnchors> center_differences_;

@@ -18,12 +18,13 @@ SolverOptions make_solver_options(const proto::JobSetup& job) {
 proto::CenterSolution solve_cold(JobOperation& operation, const proto::JobSetup& job, CoresetSampler& sampler,
                                  bool is_complete) {
   JobContext& context = operation.dependencies.context;
-  if (const auto stored = context.load_blob(kSolutionKey)) return parse_message<proto::CenterSolution>(*stored);
+  const std::string key = operation.get_checkpoint_key(kSolutionKey);
+  if (const auto stored = context.load_blob(key)) return parse_message<proto::CenterSolution>(*stored);
   CoresetSolution found = solve_coreset(sampler, make_solver_options(job));
   // Refinement would see the same rows, and only add quantization errors to their means.
   if (is_complete && choose_final_fraction(sampler.get_row_count(), job.k()) == 1) found.mobility = Mobility::kNone;
   proto::CenterSolution solution = encode_solution(found);
-  context.store_blob(kSolutionKey, solution.SerializeAsString());
+  context.store_blob(key, solution.SerializeAsString());
   return solution;
 }
 

@@ -3,9 +3,12 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <map>
 #include <optional>
 #include <ranges>
 
+#include "algorithm/sampling/plan_validity.h"
+#include "base/value_scale.h"
 #include "coordinator/steps/anchor_step.h"
 #include "coordinator/steps/calibrate_step.h"
 #include "coordinator/steps/center_steps.h"
@@ -23,8 +26,7 @@ class CoresetPlanner {
   // Removes from `regions` those with an empty reservoir, and gives the others the cell factors.
   CoresetPlanner(JobOperation& operation, RegionClients& regions, const SummaryInputs& inputs,
                  const ReservoirOutcome& reservoirs)
-      : operation_(operation),
-        regions_(regions),
+      : regions_(regions),
         request_{.plan = JobPlan(inputs.job),
                  .stratum_factors = list_stratum_factors(reservoirs.cell_factors),
                  .can_reuse_rows = inputs.sources.can_reuse_rows} {
@@ -32,7 +34,7 @@ class CoresetPlanner {
     *entry.mutable_cell_factors() = reservoirs.cell_factors;
     for (std::size_t region = 0; region < regions.size(); ++region) {
       if (reservoirs.region_row_counts[region] == 0) {
-        regions[region].reset();
+        idle_regions_[region] = std::move(regions[region]);
         continue;
       }
       regions[region]->append_entry(entry);
@@ -44,8 +46,15 @@ class CoresetPlanner {
            header != nullptr ? &header->initial_centers() : &inputs.reservoir_steps.get_anchor_predictions()});
     }
     std::erase(regions, nullptr);
-    if (!reservoirs.inherited_headers.empty()) return;
-    run_anchors();
+    if (!reservoirs.inherited_headers.empty()) {
+      request_.attempt = kInheritedAttempt;
+      explained_share_ = merge_explained_shares(reservoirs.forecasts);
+      return;
+    }
+    summaries_ = run_anchor_step(operation, regions);
+    explained_share_ = merge_explained_shares(summaries_);
+    // The anchors' cost stands for that of the final centers until those exist.
+    planned_cost_ = sum_anchor_costs(summaries_);
     set_plans(request_.plan.is_reservoir_sent_whole(reservoirs.reservoir_row_count, regions.size())
                   ? plan_complete_coreset(row_counts_)
                   : plan_coreset(request_.plan, summaries_, planned_cost_));
@@ -54,48 +63,45 @@ class CoresetPlanner {
   [[nodiscard]] const CoresetRequest& get_request() const { return request_; }
   [[nodiscard]] const proto::CoresetPlan& get_any_plan() const { return request_.regions.front().plan; }
 
-  // The estimate is at least proportional to the root of the planned cost.
-  void plan_next_attempt(double estimated_error, double centers_cost) {
+  // Of this job's rows.
+  [[nodiscard]] double get_explained_share() const { return explained_share_; }
+
+  // For a new plan. The estimate is at least proportional to the root of the planned cost.
+  void plan_next_attempt(double estimated_error) {
     const double ratio = request_.plan.error_budget.get_planned_error() / estimated_error;
-    if (summaries_.empty()) {
-      run_anchors();
-      planned_cost_ = std::min(planned_cost_, centers_cost);
-    } else {
-      planned_cost_ *= ratio * ratio;
-    }
+    planned_cost_ *= ratio * ratio;
     ++request_.attempt;
     set_plans(plan_coreset(request_.plan, summaries_, planned_cost_));
   }
 
- private:
-  void run_anchors() {
-    summaries_ = run_anchor_step(operation_, regions_);
-    // The anchors' cost stands for that of the final centers until those exist.
-    planned_cost_ = sum_anchor_costs(summaries_);
+  void restore_idle_regions() {
+    for (auto& [index, region] : std::exchange(idle_regions_, {}))
+      regions_.insert(regions_.begin() + static_cast<std::ptrdiff_t>(index), std::move(region));
   }
 
+ private:
   void set_plans(std::vector<proto::CoresetPlan> plans) {
     for (auto [region, plan] : std::views::zip(request_.regions, plans)) {
       *plan.mutable_layout() = choose_layout(request_.plan, plan, list_slice_shares(region.slices));
-      plan.set_explained_share(merge_explained_shares(summaries_));
+      plan.set_explained_share(explained_share_);
       region.plan = std::move(plan);
-      region.inherited_header = nullptr;
     }
   }
 
-  JobOperation& operation_;
-  const RegionClients& regions_;
+  RegionClients& regions_;
+  std::map<std::size_t, std::unique_ptr<RegionClient>> idle_regions_;  // By their former index.
   CoresetRequest request_;
   std::vector<std::uint64_t> row_counts_;
-  std::vector<proto::AnchorSummary> summaries_;  // Empty while the plan is inherited.
+  std::vector<proto::AnchorSummary> summaries_;  // Empty if the plan is inherited.
+  double explained_share_ = 0;
   double planned_cost_ = 0;
 };
 
-proto::AccuracyCheck estimate_accuracy(const CoresetTransfer& transfer, double cost) {
+proto::AccuracyCheck estimate_accuracy(const CoresetTransfer& transfer, double explained_share, double cost) {
   const CoresetRequest& request = transfer.get_request();
   const DeliveredError delivered = transfer.get_delivered_error();
   proto::AccuracyCheck accuracy;
-  accuracy.set_explained_share(request.regions.front().plan.explained_share());
+  accuracy.set_explained_share(explained_share);
   const ErrorEstimate estimate = request.plan.error_budget.estimate_error(accuracy.explained_share(), delivered, cost);
   accuracy.set_estimated_error(estimate.get_total());
   accuracy.set_sampling_error(estimate.sampling_error);
@@ -103,7 +109,7 @@ proto::AccuracyCheck estimate_accuracy(const CoresetTransfer& transfer, double c
   accuracy.set_tie_error(estimate.tie_error);
   accuracy.set_rows_per_center(static_cast<double>(transfer.get_row_count()) / static_cast<double>(request.plan.k));
   accuracy.set_distortion(delivered.noise_cost > 0 ? delivered.noise_cost / cost : 0);
-  accuracy.set_attempt_count(request.attempt + 1);
+  accuracy.set_attempt_count(std::max(request.attempt, 0) + 1);
   accuracy.set_is_calibrated(!request.regions.front().plan.is_complete());
   return accuracy;
 }
@@ -118,8 +124,9 @@ void keep_headers(const CoresetTransfer& transfer, const RegionClients& regions,
 
 }  // namespace
 
-proto::JobResult summarize_reservoirs(JobOperation& operation, RegionClients& regions, const SummaryInputs& inputs,
-                                      const ReservoirOutcome& reservoirs) {
+std::expected<proto::JobResult, std::string> summarize_reservoirs(JobOperation& operation, RegionClients& regions,
+                                                                  const SummaryInputs& inputs,
+                                                                  const ReservoirOutcome& reservoirs) {
   const proto::JobSetup& job = inputs.job;
   const InitialCenters& initial_centers = inputs.initial_centers;
   const JobPlan plan(job);
@@ -152,7 +159,23 @@ proto::JobResult summarize_reservoirs(JobOperation& operation, RegionClients& re
 
   proto::JobResult result;
   *result.mutable_solver() = refined.statistics;
-  proto::AccuracyCheck accuracy = estimate_accuracy(*transfer, clusters.estimated_cost);
+  proto::AccuracyCheck accuracy = estimate_accuracy(*transfer, planner.get_explained_share(), clusters.estimated_cost);
+  const auto discard_coreset = [&] {
+    transfer->wait_for_parts();
+    finished.reset();
+    calibration.reset();
+    transfer.reset();
+    inputs.decoded_parts.clear_parts();
+  };
+  if (!reservoirs.inherited_headers.empty()) {
+    const double value_scale = compute_value_scale(job.max_magnitude());
+    if (auto reason = inputs.reservoir_steps.find_renewal_reason(
+            reservoirs, clusters.estimated_cost / value_scale / value_scale, accuracy.estimated_error())) {
+      discard_coreset();
+      planner.restore_idle_regions();
+      return std::unexpected(std::move(*reason));
+    }
+  }
   while (!(accuracy.estimated_error() <= plan.epsilon)) {
     if (is_complete || accuracy.attempt_count() == kMaxAttemptCount) {
       throw Error(ErrorCode::kResourceExhausted,
@@ -166,15 +189,11 @@ proto::JobResult summarize_reservoirs(JobOperation& operation, RegionClients& re
                  transfer->get_delivered_error().anchor_cost / clusters.estimated_cost);
     // A later attempt reuses the rows of the first, which the report does not count.
     if (accuracy.attempt_count() == 1) *result.mutable_reuse() = transfer->count_reused_rows();
-    transfer->wait_for_parts();
-    finished.reset();
-    calibration.reset();
-    transfer.reset();
-    inputs.decoded_parts.clear_parts();
-    planner.plan_next_attempt(accuracy.estimated_error(), clusters.estimated_cost);
+    discard_coreset();
+    planner.plan_next_attempt(accuracy.estimated_error());
     calibration.emplace(operation, transfer.emplace(operation, regions, inputs.decoded_parts, planner.get_request()),
                         nullptr);
-    accuracy = estimate_accuracy(*transfer, clusters.estimated_cost);
+    accuracy = estimate_accuracy(*transfer, planner.get_explained_share(), clusters.estimated_cost);
   }
   *result.mutable_accuracy() = accuracy;
 

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <expected>
+#include <string>
+
 #include "coordinator/relay_client/region_client.h"
 #include "coordinator/results/decoded_parts.h"
 #include "coordinator/steps/reservoir_steps.h"
@@ -20,8 +23,10 @@ struct SummaryInputs {
 // Runs every step after the reservoirs exist: anchors, coreset, solve, refine, calibrate, finish and store. Leaves the
 // result's description of the earlier steps unset, and removes from `regions` those with an empty reservoir.
 //
-// Throws kResourceExhausted if no coreset of these reservoirs has an estimated error within ε.
-proto::JobResult summarize_reservoirs(JobOperation& operation, RegionClients& regions, const SummaryInputs& inputs,
-                                      const ReservoirOutcome& reservoirs);
+// If the final centers show that an inherited plan does not fit, returns the reason and leaves `regions` unchanged.
+// Throws kResourceExhausted if no coreset of a new plan has an estimated error within ε.
+std::expected<proto::JobResult, std::string> summarize_reservoirs(JobOperation& operation, RegionClients& regions,
+                                                                  const SummaryInputs& inputs,
+                                                                  const ReservoirOutcome& reservoirs);
 
 }  // namespace coreset
