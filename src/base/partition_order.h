@@ -27,7 +27,8 @@ inline constexpr std::string_view kNullPartitionName = "__HIVE_DEFAULT_PARTITION
 // "203002" is the start of that month beside a name such as "20300201".
 [[nodiscard]] bool is_partition_in_range(std::string_view name, std::string_view first, std::string_view last);
 
-// Throws kInvalidArgument if the form of `names` contradicts a reading as fractions or dates that decides their range.
+// Throws kInvalidArgument, with the cause, if a bound has another form than `names`, or if those suggest another
+// reading of their digits that selects other names. Ignores unnamed partitions and null.
 void check_range_is_unambiguous(std::span<const std::string_view> names, std::string_view first, std::string_view last);
 
 }  // namespace coreset

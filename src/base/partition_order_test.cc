@@ -1,6 +1,6 @@
 #include "base/partition_order.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include <array>
 #include <string_view>
@@ -59,6 +59,68 @@ TEST(PartitionOrderTest, RangeIsRefusedIfItDependsOnAReadingThatTheNamesContradi
   EXPECT_NO_THROW(check_range_is_unambiguous(integers, "002031", ""));
   EXPECT_NO_THROW(check_range_is_unambiguous(std::vector<std::string_view>{"0.10", "0.25", "0.50"}, "0.5", ""));
   EXPECT_NO_THROW(check_range_is_unambiguous(std::vector<std::string_view>{"0.25", "0.5", "1.0"}, "0.5", ""));
+}
+
+struct BoundCase {
+  std::vector<std::string_view> names;
+  std::vector<std::string_view> accepted_bounds;
+  std::vector<std::string_view> refused_bounds;
+};
+
+void expect_bounds(const std::vector<BoundCase>& cases, const std::string& cause) {
+  for (const auto& [names, accepted_bounds, refused_bounds] : cases) {
+    SCOPED_TRACE(names.front());
+    for (const std::string_view bound : accepted_bounds) {
+      EXPECT_NO_THROW(check_range_is_unambiguous(names, bound, "")) << bound;
+      EXPECT_NO_THROW(check_range_is_unambiguous(names, "", bound)) << bound;
+    }
+    for (const std::string_view bound : refused_bounds) {
+      EXPECT_THAT([&] { check_range_is_unambiguous(names, bound, ""); },
+                  testing::ThrowsMessage<Error>(testing::HasSubstr(cause)))
+          << bound;
+    }
+  }
+}
+
+TEST(PartitionOrderTest, BoundOfAnotherFormThanTheNamesIsRefused) {
+  expect_bounds(
+      {{{"2030-01-03", "2030-01-04", "2030-01-04+00000001", "2031-01-01", "+00000001", "history", kNullPartitionName},
+        {"2030-01-04", "2030-1-4", "2030-02", "2030", "9999-12-31", "0", "2030-01-04z", "history", kNullPartitionName},
+        {"20300104", "203001", "2030/01/04", "2030.01.04", "2030_01_04", "30-01-04", "04-01-2030", "1893715200", "7",
+         "dt=2030-01-04", "2030-01-04T00:00:00", "2030-W02", "2030-Jan-04", "yesterday", " 2030-01-04"}},
+       {{"20300103", "20300104"},
+        {"20300201", "203002", "2031", "99999999"},
+        {"2030-01-04", "300104", "2030010400", "1893715200"}},
+       {{"2030-01-04 10%3A00%3A00"}, {"2030-01-04 11:00:00", "2030-01-05"}, {"2030-01-04T11:00:00"}},
+       {{"1", "9", "10"}, {"-2", "0.5", "007", "2000", "1e3"}, {"20300104", "2030-01-04", "day3"}},
+       {{"1998", "1999", "2000"}, {"500", "10000"}, {"1999-06-01"}},
+       {{"week-9", "week-10"}, {"week-100", "week"}, {"week9", "day-9", "9"}},
+       {{"east-1", "west-1"}, {"m", "north-2"}, {"1", "north_2"}},
+       {{"v1.9", "v1.10"}, {"v2", "v1.11"}, {"1.10"}},
+       {{"alpha", "beta"}, {"b", "2030-01-04"}, {}}},
+      "has another form than the partitions' names");
+}
+
+TEST(PartitionOrderTest, RangeIsRefusedIfADateOfAnotherFormFallsOnTheWrongSide) {
+  expect_bounds({{{"2030-01-30", "2030-01-31", "20300201"}, {"20300201", "2030-01-31"}, {"20300131", "2030-02-02"}},
+                 {{"eu-2030-01-31", "us-2030-01-01"}, {"us-2030-01-01", "eu-2030-02"}, {}}},
+                "its date has another form");
+}
+
+TEST(PartitionOrderTest, RangeIsRefusedIfFractionalYearsWouldChangeIt) {
+  expect_bounds({{{"2030.25", "2030.5", "2031.0"}, {"2031.0"}, {"2030.5", "2030.25"}},
+                 {{"2030.2", "2030.9", "2030.12"}, {"2030.9"}, {}},
+                 {{"2030.9", "2030.10", "2030.25"}, {"2030.9"}, {}},
+                 {{"2030.05", "2030.25"}, {"2030.09"}, {}}},
+                "could be fractions");
+}
+
+TEST(PartitionOrderTest, RangeIsRefusedIfHexadecimalNumbersWouldChangeIt) {
+  expect_bounds({{{"09", "0a", "10", "1f", "a0"}, {"a0", "b"}, {"0a", "10"}},
+                 {{"shard-9", "shard-a", "shard-10"}, {"shard-9"}, {"shard-a"}},
+                 {{"a9", "a10", "b1"}, {"a10", "b1"}, {}},
+                 {{"d9", "d10"}, {"d10"}, {}}},
+                "hexadecimal");
 }
 
 TEST(PartitionOrderTest, EscapesCompareAsTheirCharacters) {

@@ -91,3 +91,27 @@ def test_bound_on_names_with_two_readings_is_refused(fleet):
         fleet.ingest_rows(fleet.A, make_rows(ROWS_PER_PARTITION, seed), partition=name)
     with pytest.raises(coreset.InvalidArgumentError, match=r"partition=1\.10 is within --first-partition"):
         run_range(fleet, "1.9", None)
+
+
+def test_bound_of_another_form_is_refused_for_drops_and_jobs(fleet):
+    names = ["2030-01-03", "2030-01-04"]
+    for seed, name in enumerate(names):
+        fleet.ingest_rows(fleet.A, make_rows(ROWS_PER_PARTITION, seed), partition=name)
+    for send_request in (
+        lambda bound: fleet.finish_operation(fleet.client.drop_partitions(before=bound)),
+        lambda bound: run_range(fleet, bound, None),
+    ):
+        for bound in ("20300104", "2030/01/04"):
+            with pytest.raises(coreset.InvalidArgumentError, match=f'bound="{bound}" has another form .*"2030-01-04"'):
+                send_request(bound)
+    assert fleet.list_partition_names()[0] == names
+
+
+@pytest.mark.parametrize(
+    ("names", "cause"), [(["2030.25", "2030.5"], "fractions"), (["09", "0a", "1f"], "hexadecimal")]
+)
+def test_bound_on_fractional_years_or_hexadecimal_names_is_refused(fleet, names, cause):
+    for seed, name in enumerate(names):
+        fleet.ingest_rows(fleet.A, make_rows(ROWS_PER_PARTITION, seed), partition=name)
+    with pytest.raises(coreset.InvalidArgumentError, match=f"could be {cause}"):
+        run_range(fleet, names[1], None)

@@ -65,21 +65,18 @@ void check_files_distinct(const DatasetCatalog& catalog, const proto::VersionLis
   }
 }
 
-// A site whose names differ from the others' is late, so all sites' names are checked together.
-void check_bounds(const DatasetCatalog& catalog, const proto::JobSpecification& specification) {
-  std::vector<std::string_view> names;
-  for (const proto::Region& region : specification.regions()) {
-    for (const std::string& site_name : region.sites()) {
-      const SiteState* site = find_site(catalog, site_name);
-      if (site != nullptr)
-        names.append_range(site->list_current_partitions() | std::views::transform(&PartitionState::get_name));
-    }
-  }
-  check_range_is_unambiguous(names, specification.parameters().first_partition(),
-                             specification.parameters().last_partition());
-}
-
 }  // namespace
+
+void check_bounds(const DatasetCatalog& catalog, const std::set<std::string>& sites, std::string_view first,
+                  std::string_view last) {
+  std::vector<std::string_view> names;
+  for (const std::string& site_name : sites) {
+    const SiteState* site = find_site(catalog, site_name);
+    if (site == nullptr) continue;
+    names.append_range(site->list_current_partitions() | std::views::transform(&PartitionState::get_name));
+  }
+  check_range_is_unambiguous(names, first, last);
+}
 
 std::vector<const PartitionState*> select_partitions(const SiteState& site, std::string_view first,
                                                      std::string_view last) {
@@ -93,8 +90,10 @@ std::vector<const PartitionState*> select_partitions(const SiteState& site, std:
 VersionSelection select_versions(const ClusterConfig& config, const DatasetCatalog& catalog,
                                  const proto::JobSpecification& specification, const ClusteredRows& source) {
   check_sites_covered(catalog, specification);
-  check_bounds(catalog, specification);
   const proto::JobParameters& parameters = specification.parameters();
+  std::set<std::string> sites;
+  for (const proto::Region& region : specification.regions()) sites.insert_range(region.sites());
+  check_bounds(catalog, sites, parameters.first_partition(), parameters.last_partition());
   proto::VersionList versions;
   for (const proto::Region& region : specification.regions()) {
     for (const std::string& name : region.sites()) {

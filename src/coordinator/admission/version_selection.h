@@ -1,6 +1,7 @@
 // How a job's partitions and holders follow from one state of the catalog. Performs no I/O.
 #pragma once
 
+#include <set>
 #include <string>
 #include <vector>
 
@@ -17,6 +18,10 @@ struct VersionSelection {
   // The job must wait until this is empty.
   std::vector<proto::BlockingNode> late_sites;
 };
+
+// Calls check_range_is_unambiguous on the current partitions of all `sites` together, since some may be late.
+void check_bounds(const DatasetCatalog& catalog, const std::set<std::string>& sites, std::string_view first,
+                  std::string_view last);
 
 // Returns the site's current partitions within the bounds, in the order of a job's rows.
 [[nodiscard]] std::vector<const PartitionState*> select_partitions(const SiteState& site, std::string_view first,

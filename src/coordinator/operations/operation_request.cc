@@ -9,6 +9,7 @@
 #include "base/object_uri.h"
 #include "coordinator/admission/job_admission.h"
 #include "coordinator/admission/site_location.h"
+#include "coordinator/admission/version_selection.h"
 #include "rpc/node_name.h"
 
 namespace coreset {
@@ -140,6 +141,7 @@ void plan_operation(const ClusterConfig& config, const CatalogState& state, cons
     sites.erase(site);
   }
   check_argument(!sites.empty(), "the operation selects site_count=0, expected at least 1");
+  if (parameters.has_before()) check_bounds(catalog, sites, parameters.before(), {});
   for (const std::string& site : sites) record.add_sites()->set_name(site);
 }
 
