@@ -8,10 +8,15 @@
 namespace coreset {
 namespace {
 
-proto::SiteChange& add_holder_change(const SiteState& site, const std::string& holder, proto::CatalogEntry& entry) {
+proto::SiteChange& add_site_change(const SiteState& site, proto::CatalogEntry& entry) {
   proto::SiteChange& change = *entry.add_site_changes();
   change.set_dataset(site.dataset);
   change.set_site(site.name);
+  return change;
+}
+
+proto::SiteChange& add_holder_change(const SiteState& site, const std::string& holder, proto::CatalogEntry& entry) {
+  proto::SiteChange& change = add_site_change(site, entry);
   change.mutable_holder()->set_name(holder);
   return change;
 }
@@ -30,6 +35,7 @@ proto::ObjectBinding make_binding(const PartitionState& partition, const proto::
   binding.set_object_id(copy.object_id());
   binding.set_partition_number(partition.get_number());
   *binding.mutable_files() = source->files;
+  binding.set_is_registered(false);
   return binding;
 }
 
@@ -42,6 +48,12 @@ proto::CatalogEntry plan_copy_settings(const CatalogState& state, const std::str
   proto::DatasetChange& change = *entry.add_dataset_changes();
   change.set_dataset(dataset);
   *change.mutable_copy_settings() = settings;
+  return entry;
+}
+
+proto::CatalogEntry plan_site_region(const SiteState& site, const std::string& region) {
+  proto::CatalogEntry entry;
+  if (site.region != region) add_site_change(site, entry).set_region(region);
   return entry;
 }
 

@@ -14,6 +14,9 @@ namespace coreset {
 [[nodiscard]] proto::CatalogEntry plan_copy_settings(const CatalogState& state, const std::string& dataset,
                                                      const proto::CopySettings& settings);
 
+// Records the site's region, which outlasts the site's own node.
+[[nodiscard]] proto::CatalogEntry plan_site_region(const SiteState& site, const std::string& region);
+
 // Records the holders before they write, so that every later purge reaches them.
 [[nodiscard]] proto::CatalogEntry plan_holder_assignment(const SiteState& site, std::span<const std::string> holders);
 

@@ -118,5 +118,16 @@ TEST_F(CopyPlannerTest, EvictsOnlyAfterTheRemainingCopiesAreVerified) {
   EXPECT_THAT(make_plan().surplus_holders, IsEmpty());
 }
 
+TEST_F(CopyPlannerTest, ObjectsOfOnePathCountOnceUnlessOneIsKnownNotToBeRegistered) {
+  entry_.mutable_site_changes(0)->mutable_added_partitions(0)->add_files()->set_path_checksum(7);
+  // Job store version 7 did not record is_registered.
+  add_copy("c");
+  EXPECT_EQ(count_missing(), 1);
+  EXPECT_THAT(list_orders(), ElementsAre("a>c"));
+  add_copy("d");
+  entry_.mutable_site_changes()->rbegin()->mutable_objects(0)->set_is_registered(false);
+  EXPECT_EQ(count_missing(), 0);
+}
+
 }  // namespace
 }  // namespace coreset

@@ -109,7 +109,7 @@ void apply_holder(std::uint64_t index, const proto::SiteChange& change, SiteStat
     if (!is_new || binding.partition_number() == 0) continue;
     get_mutable_partition(site, binding.partition_number())
         .copies.emplace_back(binding.object_id(), holder.name(), index, index, binding.files(),
-                             binding.is_registered());
+                             !binding.has_is_registered() || binding.is_registered());
   }
   if (holder.name().empty()) return;
   for (const ObjectId object_id : holder.present_objects())
@@ -157,6 +157,7 @@ void apply_site_change(std::uint64_t index, const proto::SiteChange& change, Dat
   if (site.store_id == 0) site.store_id = change.store_id();
   if (change.has_unlisted_version()) site.unlisted_version = change.unlisted_version();
   if (change.has_is_retired()) site.is_retired = change.is_retired();
+  if (!change.region().empty()) site.region = change.region();
   if (change.has_schema()) {
     site.schema = change.schema();
     if (has_column_names(site.schema)) site.column_name_checksums.insert(compute_column_name_checksum(site.schema));

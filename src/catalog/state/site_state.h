@@ -27,6 +27,7 @@ struct PartitionCopy {
   std::uint64_t present_index = 0;
   // Empty if the object has the partition's files.
   PartitionFiles files;
+  // False only if its rows are known to be on the holder's disk.
   bool is_registered = false;
   // It has failed its last verification. Jobs may still try it, since they verify what they read.
   bool is_damaged = false;
@@ -110,6 +111,8 @@ struct SiteState {
   std::uint64_t last_imported_version = 0;
   proto::SiteVersion unlisted_version;
   bool is_retired = false;
+  // See SiteChange. Empty if the dataset has never had a copy_count.
+  std::string region;
   proto::DatasetSchema schema;
   // Of the current partitions.
   std::uint64_t row_count = 0;
