@@ -45,4 +45,11 @@ std::filesystem::path normalize_location(const std::filesystem::path& location) 
   return text;
 }
 
+void check_output_is_local(const std::filesystem::path& path) {
+  // Python's pathlib joins the two slashes.
+  check_argument(!normalize_location(path).native().starts_with("s3:/"),
+                 "cannot write output={}: only labels and profiles can be written to a URI; pass a local path",
+                 path.string());
+}
+
 }  // namespace coreset

@@ -21,6 +21,9 @@ void check_uri_has_no_credentials(std::string_view uri);
 // servers resolve and others do not.
 [[nodiscard]] std::filesystem::path normalize_location(const std::filesystem::path& location);
 
+// For an output that only a file system can hold. Throws kInvalidArgument for a URI, which would be a relative path.
+void check_output_is_local(const std::filesystem::path& path);
+
 // Like std::filesystem::absolute, but keeps a URI.
 [[nodiscard]] inline std::filesystem::path make_absolute_location(const std::filesystem::path& path) {
   return is_object_uri(path) ? path : std::filesystem::absolute(path);

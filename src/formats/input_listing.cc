@@ -87,10 +87,11 @@ std::vector<fs::path> list_table_roots(const fs::path& directory) {
   return roots;
 }
 
-bool has_success_marker(const fs::path& table, std::span<const fs::path> files) {
+// Whether the marker follows every file by at least `margin_ns`.
+bool has_success_marker(const fs::path& table, std::span<const fs::path> files, std::int64_t margin_ns = 0) {
   const fs::path marker = table / "_SUCCESS";
   return is_input_present(marker) && std::ranges::all_of(files, [&](const fs::path& file) {
-           return get_input_modification_time_ns(file) <= get_input_modification_time_ns(marker);
+           return get_input_modification_time_ns(file) + margin_ns <= get_input_modification_time_ns(marker);
          });
 }
 
@@ -98,10 +99,12 @@ bool has_success_marker(const fs::path& table, std::span<const fs::path> files) 
 // An appending job leaves the earlier _SUCCESS.
 void check_write_is_committed(const fs::path& directory, std::span<const fs::path> files) {
   check_single_databricks_write(directory);
+  // An object's time is in whole seconds, so an equal one does not tell which was written first.
+  const std::int64_t margin_ns = is_object_uri(directory) ? 1 : 0;
   for (const fs::path& table : list_table_roots(directory)) {
     const fs::path staging_directory = table / "_temporary";
     if (is_input_directory(staging_directory) && !is_empty_input(staging_directory) &&
-        !has_success_marker(table, files)) {
+        !has_success_marker(table, files, margin_ns)) {
       refuse_unfinished_write(directory, "_SUCCESS file as recent as its data", staging_directory);
     }
   }

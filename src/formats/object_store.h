@@ -31,7 +31,8 @@ class ObjectFile {
   [[nodiscard]] virtual std::uint64_t get_size_bytes() const = 0;
   [[nodiscard]] virtual std::uint64_t get_version() const = 0;
 
-  // The range must lie within the object. Throws kNotFound if that has been deleted.
+  // The range must lie within the object. Throws kNotFound if that has been deleted, and kInvalidArgument rather
+  // than return the bytes of another version.
   virtual void read_bytes(std::uint64_t offset, std::span<std::byte> output) = 0;
   // Announces the ranges that will be read, in order, so that they are fetched in large blocks and ahead of time. Other
   // ranges then cost one request per read. Until the first call, that is the whole object.

@@ -17,6 +17,7 @@
 #include "base/error.h"
 #include "base/file_descriptor.h"
 #include "base/hash.h"
+#include "base/object_uri.h"
 
 namespace coreset {
 namespace {
@@ -27,6 +28,7 @@ constexpr const char* kAclAttribute = "system.posix_acl_access";
 
 // Follows symbolic links, also to a missing file. Returns an empty path if the target cannot be replaced.
 fs::path find_replaceable_target(const fs::path& path) {
+  check_output_is_local(path);
   std::error_code error;
   const fs::file_type type = fs::status(path, error).type();
   check_argument(type != fs::file_type::directory, "cannot write {}: it is a directory", path.string());

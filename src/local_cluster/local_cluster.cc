@@ -11,6 +11,7 @@
 
 #include "base/error.h"
 #include "base/file_descriptor.h"
+#include "base/object_uri.h"
 #include "local_cluster/process_supervisor.h"
 #include "rpc/credentials.h"
 #include "rpc/node_name.h"
@@ -262,6 +263,7 @@ bool is_local_cluster_running(const fs::path& directory) {
 LocalCluster::LocalCluster(const LocalClusterOptions& options) : state_(std::make_unique<State>()) {
   check_feasibility(options);
   const fs::path daemon_path = find_daemon(options);
+  check_output_is_local(options.directory);
   fs::create_directories(options.directory);
   state_->directory = fs::canonical(options.directory);
   state_->config_path = get_local_config_path(state_->directory);

@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "base/bytes.h"
+#include "base/object_uri.h"
 #include "base/parallel.h"
 #include "base/random.h"
 #include "base/value_type.h"
@@ -102,6 +103,7 @@ void write_text(const std::filesystem::path& path, std::string_view text) {
 }
 
 void prepare_directory(const std::filesystem::path& directory, double required_size_bytes) {
+  check_output_is_local(directory);
   std::error_code error;
   std::filesystem::create_directories(directory, error);
   check_argument(!error, "cannot create output_directory={}: {}", directory.string(), error.message());

@@ -35,6 +35,36 @@ def test_table_with_rows_but_without_types_is_refused(fleet, tmp_path, is_file):
         fleet.ingest_rows(Fleet.A, source)
 
 
+@pytest.mark.parametrize("extension", ["parquet", "arrow"])
+@pytest.mark.parametrize("feature_columns", [None, ["vector"]])
+def test_parts_of_untyped_vectors_are_invalid_rows(fleet, tmp_path, extension, feature_columns):
+    directory = tmp_path / "parts"
+    directory.mkdir()
+    for index, vectors in enumerate([[None, None], make_rows(20).tolist(), [[], None], [[None] * 3]]):
+        frame = pd.DataFrame({"shopper": range(100 * index, 100 * index + len(vectors)), "vector": vectors})
+        (frame.to_parquet if extension == "parquet" else frame.to_feather)(directory / f"{index}.{extension}")
+    options = {"id_column": "shopper", "register": True} | (
+        {"feature_columns": feature_columns} if feature_columns else {}
+    )
+    with pytest.raises(coreset.InvalidArgumentError, match="--skip-invalid-rows"):
+        fleet.ingest_rows(Fleet.A, directory, **options)
+    report = fleet.ingest_rows(Fleet.A, directory, skip_invalid_rows=True, **options)
+    assert (report["row_count"], report["skipped_row_count"]) == (20, 5)
+    job_id = fleet.finish_job(fleet.client.assign_labels(fleet.run_job(allow_empty_sites=True)["job_id"]))["job_id"]
+    assert fleet.read_labels(job_id, Fleet.A)["id"] == list(range(100, 120))
+
+
+def test_untyped_column_makes_rows_invalid_only_if_it_is_named(fleet, tmp_path):
+    (directory := tmp_path / "parts").mkdir()
+    frame = pd.DataFrame(make_rows(20), columns=list("abc"))
+    frame.to_parquet(directory / "0.parquet")
+    frame[:3].assign(b=None).to_parquet(directory / "1.parquet")
+    with pytest.raises(coreset.InvalidArgumentError, match="has type null"):
+        fleet.ingest_rows(Fleet.A, directory, skip_invalid_rows=True)
+    report = fleet.ingest_rows(Fleet.A, directory, skip_invalid_rows=True, feature_columns=list("abc"))
+    assert (report["row_count"], report["skipped_row_count"]) == (20, 3)
+
+
 @pytest.mark.parametrize("batch_row_count", [20, 21])
 def test_vectors_are_read_beside_a_column_without_a_type(fleet, tmp_path, batch_row_count):
     frame = pd.DataFrame({"vector": [*make_rows(20).tolist(), [1.0]], "note": None})

@@ -4,12 +4,12 @@
 #include <array>
 #include <ranges>
 
-#include <ranges>
 #include "base/error.h"
 #include "base/object_uri.h"
 #include "cli/coreset/fetch.h"
 #include "formats/arrow/input_checks.h"
 #include "formats/input_listing.h"
+#include "formats/input_tree.h"
 #include "synthetic/synthetic_export.h"
 
 namespace coreset {
@@ -90,7 +90,7 @@ RunInput scan_single_site(const std::vector<Path>& paths, const Path& output_dir
 }
 
 bool has_site_directories(const Path& path, const Path& output_directory) {
-  return std::filesystem::is_directory(path) &&
+  return is_input_directory(path) &&
          std::ranges::any_of(list_entries(path, output_directory).directories, [&](const Path& region_path) {
            return !list_entries(region_path, output_directory).directories.empty();
          });

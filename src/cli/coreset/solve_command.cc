@@ -7,6 +7,7 @@
 
 #include "algorithm/solver/row_solver.h"
 #include "base/error.h"
+#include "base/object_uri.h"
 #include "base/parallel.h"
 #include "cli/coreset/client_options.h"
 #include "cli/coreset/commands.h"
@@ -28,6 +29,7 @@ struct SolveArguments {
 };
 
 void check_output_path(const SolveArguments& arguments) {
+  check_output_is_local(arguments.output_path);
   const std::filesystem::path directory = std::filesystem::absolute(arguments.output_path).parent_path();
   check_argument(std::filesystem::is_directory(directory), "cannot write output={}: directory={} does not exist",
                  arguments.output_path.string(), directory.string());

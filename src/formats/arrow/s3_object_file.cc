@@ -6,6 +6,8 @@
 #include <arrow/util/key_value_metadata.h>
 
 #include <algorithm>
+#include <atomic>
+#include <chrono>
 #include <cstring>
 #include <list>
 #include <map>
@@ -50,10 +52,17 @@ std::vector<ByteRange> plan_blocks(std::span<const RangeGroup> groups) {
   return blocks;
 }
 
+using Clock = std::chrono::steady_clock;
+
+struct BlockContents {
+  std::shared_ptr<arrow::Buffer> bytes;
+  Clock::time_point arrival_time;
+};
+
 struct Block {
   std::uint64_t object_key = 0;
   ByteRange range;
-  arrow::Future<std::shared_ptr<arrow::Buffer>> contents;
+  arrow::Future<BlockContents> contents;
 };
 
 // Holds blocks that have arrived or are on their way, and evicts the least recently used. Not thread-safe.
@@ -134,9 +143,10 @@ class S3ObjectFile final : public ObjectFile {
         if (get_task_context().stop_token.stop_requested())
           throw Error(ErrorCode::kCancelled, "the read of {} was cancelled", uri_.string());
       }
-      const std::shared_ptr<arrow::Buffer> contents = unwrap_s3_result(block.contents.result(), "read", uri_);
+      const BlockContents contents = unwrap_s3_result(block.contents.result(), "read", uri_);
+      if (contents.arrival_time >= version_check_time_.load()) check_version();
       const std::size_t size_bytes = std::min(output.size(), block.range.get_end() - offset);
-      std::memcpy(output.data(), contents->data() + (offset - block.range.offset), size_bytes);
+      std::memcpy(output.data(), contents.bytes->data() + (offset - block.range.offset), size_bytes);
       offset += size_bytes;
       output = output.subspan(size_bytes);
     }
@@ -155,6 +165,14 @@ class S3ObjectFile final : public ObjectFile {
   }
 
  private:
+  // Arrow can neither send If-Match nor return a range's ETag. One request covers every block that has arrived.
+  void check_version() {
+    const Clock::time_point start_time = Clock::now();
+    check_argument(S3ObjectFile(uri_).version_ == version_,
+                   "cannot read {}: the file changed while it was read; retry once it is complete", uri_.string());
+    version_check_time_ = start_time;
+  }
+
   // Returns a block that holds the first byte of `range`.
   Block request_block(ByteRange range) {
     const auto cache = cache_->lock();
@@ -186,11 +204,10 @@ class S3ObjectFile final : public ObjectFile {
   }
 
   [[nodiscard]] Block fetch_block(ByteRange range) const {
-    using Contents = std::shared_ptr<arrow::Buffer>;
     const auto size_bytes = static_cast<std::int64_t>(range.size_bytes);
-    const auto check_size = [size_bytes](const Contents& contents) -> arrow::Result<Contents> {
-      if (contents->size() != size_bytes) return arrow::Status::IOError("the response is truncated");
-      return contents;
+    const auto check_size = [size_bytes](const std::shared_ptr<arrow::Buffer>& bytes) -> arrow::Result<BlockContents> {
+      if (bytes->size() != size_bytes) return arrow::Status::IOError("the response is truncated");
+      return BlockContents{bytes, Clock::now()};
     };
     return {object_key_, range, file_->ReadAsync(static_cast<std::int64_t>(range.offset), size_bytes).Then(check_size)};
   }
@@ -200,6 +217,8 @@ class S3ObjectFile final : public ObjectFile {
   std::uint64_t size_bytes_ = 0;
   std::uint64_t version_ = 0;
   std::uint64_t object_key_ = 0;
+  // The object still had version_ after this time, so the blocks that arrived earlier are of that version.
+  std::atomic<Clock::time_point> version_check_time_ = Clock::now();
   std::shared_ptr<Guarded<BlockCache>> cache_ = get_block_cache();
 
   // Guarded by the cache's lock.

@@ -37,9 +37,11 @@ bool has_scalar_format(const ArrowSchema& field, std::string_view first_characte
 
 bool is_number(const ArrowSchema& field) { return has_scalar_format(field, "bcCsSiIlLefgd"); }
 
-bool is_number_list(const ArrowSchema& field) {
-  return field.format[0] == '+' && std::string_view("lLwv").contains(field.format[1]) && is_number(*field.children[0]);
+bool is_list(const ArrowSchema& field) {
+  return field.format[0] == '+' && std::string_view("lLwv").contains(field.format[1]);
 }
+
+bool is_number_list(const ArrowSchema& field) { return is_list(field) && is_number(*field.children[0]); }
 
 bool is_spark_vector(const ArrowSchema& field) {
   constexpr auto kMemberNames = std::to_array<std::string_view>({"type", "size", "indices", "values"});
@@ -59,6 +61,8 @@ bool contains_floating_point(const ArrowSchema* field) {
 ColumnKind classify_field(const ArrowSchema& field) {
   if (is_number(field)) return ColumnKind::kNumber;
   if (is_number_list(field) || is_spark_vector(field)) return ColumnKind::kVector;
+  if (field.format[0] == 'n') return ColumnKind::kNull;
+  if (is_list(field) && field.children[0]->format[0] == 'n') return ColumnKind::kNullList;
   return contains_number_list(&field) ? ColumnKind::kNestedVector : ColumnKind::kOther;
 }
 
@@ -212,6 +216,7 @@ IdType find_arrow_id_type(const ArrowSchema& field) {
 }
 
 bool ArrowColumn::is_null(std::size_t index) const {
+  if (field_->format[0] == 'n') return true;  // It has no buffers.
   if (array_->null_count != 0 && array_->buffers[0] != nullptr && !get_bit(0, index)) return true;
   return field_->dictionary != nullptr && get_dictionary_entry(index).is_null(0);
 }

@@ -143,17 +143,27 @@ class ColumnSelector {
     return indexes;
   }
 
-  void check_features(const std::vector<std::size_t>& indexes) const {
+  // Returns whether the feature is one vector column. A column without a type makes every row invalid, so among others
+  // it must be named.
+  [[nodiscard]] bool check_features(const std::vector<std::size_t>& indexes, bool are_named,
+                                    bool skips_invalid_rows) const {
     check_argument(!indexes.empty(), "cannot read {}: feature_column_count=0, expected at least 1", path_);
     for (const std::size_t index : indexes) {
       const ColumnDescription& column = columns_[index];
-      check_argument(column.kind == ColumnKind::kNumber || column.kind == ColumnKind::kVector,
+      const bool is_list = column.kind == ColumnKind::kVector || column.kind == ColumnKind::kNullList;
+      const bool is_untyped = column.kind == ColumnKind::kNull || column.kind == ColumnKind::kNullList;
+      check_argument(is_untyped ? are_named || indexes.size() == 1 : is_list || column.kind == ColumnKind::kNumber,
                      "cannot read {}: column {:?} has {}, expected numbers; name it in --id-column or "
                      "--ignore-columns, or list the features in --feature-columns",
                      path_, column.name, column.content);
-      check_argument(column.kind == ColumnKind::kNumber || indexes.size() == 1,
+      check_argument(!is_untyped || skips_invalid_rows,
+                     "cannot read {}: column {:?} has {}, so every row is invalid; correct the file, or pass "
+                     "--skip-invalid-rows",
+                     path_, column.name, column.content);
+      check_argument(!is_list || indexes.size() == 1,
                      "cannot read {}: list column {:?} must be the only one in --feature-columns", path_, column.name);
     }
+    return indexes.size() == 1 && columns_[indexes.front()].kind != ColumnKind::kNumber;
   }
 
  private:
@@ -191,7 +201,8 @@ ColumnSelection select_columns(const std::vector<ColumnDescription>& columns, co
   if (options.feature_columns.empty() && !options.is_ingested) {
     for (const std::size_t index : features) selector.check_is_plain_feature(index);
   }
-  selector.check_features(features);
+  selection.has_vector_column =
+      selector.check_features(features, features.size() == names.size(), options.skip_invalid_rows);
   if (names.empty() && !options.is_ingested)
     selection.competing_indexes = selector.list_competing_columns(columns[features.front()]);
   for (const std::size_t index : features) selection.feature_names.push_back(columns[index].name);

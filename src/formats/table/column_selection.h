@@ -15,6 +15,8 @@ enum class ColumnKind : std::uint8_t {
   kNumber,
   kVector,        // A list of numbers, a tensor or a Spark ML vector.
   kNestedVector,  // Contains a list of numbers, but cannot be read.
+  kNull,          // Has no values, from which a writer could have inferred a type.
+  kNullList,      // A list of kNull.
   kOther,
 };
 
@@ -30,7 +32,8 @@ struct ColumnDescription {
 };
 
 struct ColumnSelection {
-  std::vector<std::size_t> feature_indexes;  // One kVector column, or kNumber columns.
+  std::vector<std::size_t> feature_indexes;  // One vector column, or scalar columns.
+  bool has_vector_column = false;
   std::vector<std::string> feature_names;
   std::optional<std::size_t> id_index;
   std::optional<std::size_t> weight_index;

@@ -65,7 +65,7 @@ void TableReader::select_table_columns(std::vector<ColumnDescription> columns, b
       file_features_.push_back({index, coordinate});
     }
   }
-  has_vector_column_ = columns[selection_.feature_indexes.front()].kind == ColumnKind::kVector;
+  has_vector_column_ = selection_.has_vector_column;
   if (has_vector_column_) {
     vector_column_name_ = selection_.feature_names.front();
     return;

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/error.h"
+#include "base/object_uri.h"
 
 namespace coreset {
 
@@ -17,6 +18,7 @@ class TemporaryDirectory {
  public:
   // Throws kInvalidArgument if the directory cannot be created.
   TemporaryDirectory(const std::filesystem::path& parent, const std::string& prefix) {
+    check_output_is_local(parent);
     std::error_code status;
     const std::filesystem::path absolute_parent = std::filesystem::absolute(parent, status);
     for (auto path = absolute_parent; path.has_relative_path() && !std::filesystem::exists(path, status);
