@@ -105,6 +105,10 @@ class Database {
   // sees one snapshot.
   virtual void run_transaction(Access access, const std::function<void(Transaction&)>& body) = 0;
 
+  // Names what the transactions use, so that physical copies differ: SQLite's file, or PostgreSQL's address and
+  // timeline. Empty if that is unknown. Throws kUnavailable if the open file no longer has its path.
+  [[nodiscard]] virtual std::string describe_server() { return {}; }
+
   // Restores the space that is reserved for Access::kReservedWrite. Throws kResourceExhausted while the disk is full.
   virtual void reserve_space() {}
 

@@ -1,14 +1,9 @@
 #include "job_store/log_tables.h"
 
-#include <unistd.h>
-
-#include <array>
-#include <climits>
-
 #include "base/error.h"
-#include "base/file_descriptor.h"
 #include "base/hash.h"
 #include "job_store/fenced_database.h"
+#include "job_store/host_name.h"
 #include "job_store/lease.h"
 #include "job_store/stored_value.h"
 
@@ -29,6 +24,16 @@ std::string encode_state(const ReplicaState& state) {
   return stored.SerializeAsString();
 }
 
+// A failover to an asynchronous replica can remove entries, and keep the lease.
+void check_stored_entry(Transaction& transaction, const proto::LogPosition& position) {
+  if (position.index() > 0 && transaction
+                                  .execute("SELECT 1 FROM log_entries WHERE entry_index = $1 AND hash = $2",
+                                           {encode_integer(position.index()), encode_integer(position.hash())})
+                                  .empty()) {
+    throw Error(ErrorCode::kDataLoss, "the job store has lost the catalog log's entry at index={}", position.index());
+  }
+}
+
 }  // namespace
 
 void LogTables::create_tables(Transaction& transaction) {
@@ -37,18 +42,19 @@ void LogTables::create_tables(Transaction& transaction) {
       "CREATE TABLE log_entries (entry_index BIGINT PRIMARY KEY, hash BIGINT NOT NULL, value BYTEA NOT NULL)");
 }
 
-std::string LogTables::read_location() const {
-  if (sqlite_path_.empty()) {
-    return FencedDatabase(database_, epoch_)
-        .run_query(
-            "SELECT format('PostgreSQL system_identifier=%s, database=%s, schema=%s', system_identifier,"
-            " current_database(), current_schema()) FROM pg_control_system()")
-        .at(0)
-        .get_string(0);
+ReplicaState LogTables::read_location() const {
+  if (!sqlite_path_.empty()) {
+    return {.location =
+                fmt::format("{}:{}", get_host_name(), std::filesystem::weakly_canonical(sqlite_path_).string())};
   }
-  std::array<char, HOST_NAME_MAX + 1> host_name{};
-  check_system_call(gethostname(host_name.data(), host_name.size()), "find the host of", sqlite_path_);
-  return fmt::format("{}:{}", host_name.data(), std::filesystem::weakly_canonical(sqlite_path_).string());
+  const SqlRow row =
+      FencedDatabase(database_, epoch_)
+          .run_query(
+              "SELECT format('PostgreSQL system_identifier=%s, database=%s, schema=%s', system_identifier,"
+              " current_database(), current_schema()), CAST(CAST(to_regclass('lease') AS OID) AS BIGINT)"
+              " FROM pg_control_system()")
+          .at(0);
+  return {.location = row.get_string(0), .table_id = static_cast<std::uint64_t>(row.get_integer(1))};
 }
 
 void LogTables::read_entries(EntryChain& chain) const {
@@ -76,10 +82,11 @@ void LogTables::read_entries(EntryChain& chain) const {
 }
 
 ReplicaState LogTables::load_state() {
-  ReplicaState state{.location = read_location()};
+  ReplicaState state = read_location();
   const std::vector<SqlRow> rows =
       FencedDatabase(database_, epoch_).run_durable_query("SELECT key, checksum, value FROM log_state");
   read_entries(state.chain);
+  last_position_ = state.chain.get_last_position();
   proto::LogReply stored;
   try {
     stored = parse_optional_message<proto::LogReply>(rows).value_or(stored);
@@ -101,14 +108,7 @@ void LogTables::store_state(const ReplicaState& state, std::uint64_t kept_count)
   const EntryChain& chain = state.chain;
   const std::string value = encode_state(state);
   const auto write_state = [&](Transaction& transaction) {
-    // A failover to an asynchronous replica can remove entries, and keep the lease.
-    if (kept_count > 0 &&
-        transaction
-            .execute("SELECT 1 FROM log_entries WHERE entry_index = $1 AND hash = $2",
-                     {encode_integer(kept_count), encode_integer(chain.get_position(kept_count).hash())})
-            .empty()) {
-      throw Error(ErrorCode::kDataLoss, "the job store has lost the catalog log's entry at index={}", kept_count);
-    }
+    check_stored_entry(transaction, chain.get_position(kept_count));
     transaction.execute_deferred("DELETE FROM log_entries WHERE entry_index > $1", {encode_integer(kept_count)});
     std::vector<SqlParameters> rows;
     for (std::uint64_t index = kept_count + 1; index <= chain.get_entry_count(); ++index) {
@@ -120,8 +120,14 @@ void LogTables::store_state(const ReplicaState& state, std::uint64_t kept_count)
     transaction.insert_rows("log_state", {{"replica", compute_sql_checksum(value), SqlBytes{value}}});
   };
   FencedDatabase(database_, epoch_).run_write_transaction(write_state, Access::kReservedWrite);
+  last_position_ = chain.get_last_position();
 }
 
-void LogTables::check_ownership() { check_lease_epoch(database_, epoch_); }
+void LogTables::check_ownership() {
+  check_lease_epoch(database_, epoch_);
+  FencedDatabase(database_, epoch_).run_read_transaction([&](Transaction& transaction) {
+    check_stored_entry(transaction, last_position_);
+  });
+}
 
 }  // namespace coreset

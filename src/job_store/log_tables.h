@@ -28,15 +28,19 @@ class LogTables final : public LogStorage {
   [[nodiscard]] ReplicaState load_state() override;
   void store_state(const ReplicaState& state, std::uint64_t kept_count) override;
   void check_ownership() override;
+  [[nodiscard]] std::string describe_server() override { return database_.describe_server(); }
 
  private:
-  [[nodiscard]] std::string read_location() const;
+  // Returns a state with only its location and table ID.
+  [[nodiscard]] ReplicaState read_location() const;
   // Appends the stored entries up to the first that is missing or damaged.
   void read_entries(EntryChain& chain) const;
 
   Database& database_;
   std::atomic<std::uint64_t> epoch_;
   std::filesystem::path sqlite_path_;
+  // Of the last state that was loaded or stored.
+  proto::LogPosition last_position_;
 };
 
 }  // namespace coreset

@@ -8,6 +8,7 @@
 #include <array>
 
 #include "base/error.h"
+#include "job_store/host_name.h"
 
 namespace coreset {
 namespace {
@@ -165,6 +166,11 @@ void PostgresqlConnection::send_statement(const std::string& statement, const Sq
 
 void PostgresqlConnection::execute_deferred(const std::string& statement, const SqlParameters& parameters) {
   send_statement(statement, parameters, nullptr);
+}
+
+std::string PostgresqlConnection::describe_address() const {
+  const std::string_view host = PQhost(handle_.get());
+  return fmt::format("{}:{}{}", host, PQport(handle_.get()), are_local_hosts(host) ? " on " + get_host_name() : "");
 }
 
 void PostgresqlConnection::commit_transaction() {

@@ -34,6 +34,9 @@ class PostgresqlConnection final : public Transaction {
   // Commits, once every call of a `handle_rows` has returned.
   void commit_transaction();
 
+  // Returns the host and port that libpq has chosen. A socket or loopback address includes this host's name.
+  [[nodiscard]] std::string describe_address() const;
+
  private:
   using Result = std::unique_ptr<PGresult, decltype(&PQclear)>;
 

@@ -117,6 +117,8 @@ class PostgresqlDatabase final : public Database {
     }
   }
 
+  std::string describe_server() override { return server_.lock()->description; }
+
   void reserve_space() override {
     if (!needs_reserve_) return;
     run_transaction(Access::kWrite, [](Transaction& transaction) {
@@ -131,11 +133,15 @@ class PostgresqlDatabase final : public Database {
     // Interrupts the waits of the current connections.
     std::stop_source stop_source;
     std::int64_t timeline = 0;
+    // Of the newest connection, so that it does not alternate between two addresses of one server.
+    std::string description;
   };
 
   void run_attempt(Access access, const std::function<void(Transaction&)>& body) {
     const Timeouts& timeouts = access == Access::kLease ? kLeaseTimeouts : kDefaultTimeouts;
+    bool is_new_connection = false;
     const auto connect = [&] {
+      is_new_connection = true;
       const PostgresqlOptions options = server_.lock()->options;
       return std::make_unique<PostgresqlConnection>(options, timeouts.progress);
     };
@@ -146,8 +152,9 @@ class PostgresqlDatabase final : public Database {
         connection.execute_deferred("BEGIN ISOLATION LEVEL READ COMMITTED");
         connection.execute_deferred(kApplySettings, {timeouts.idle.count(), timeouts.lock.count()});
       }
-      connection.send_statement(kSelectTimeline, {},
-                                [this](const auto& rows) { check_timeline(rows.at(0).get_integer(0)); });
+      connection.send_statement(kSelectTimeline, {}, [&](const auto& rows) {
+        check_server(connection, rows.at(0).get_integer(0), is_new_connection);
+      });
       if (access == Access::kLease && !allows_asynchronous_replicas_) {
         connection.send_statement(kCountAsynchronousReplicas, {}, check_replicas);
       }
@@ -183,7 +190,7 @@ class PostgresqlDatabase final : public Database {
     }
   }
 
-  void check_timeline(std::int64_t timeline) {
+  void check_server(const PostgresqlConnection& connection, std::int64_t timeline, bool is_new_connection) {
     if (timeline == 0)
       throw Error(ErrorCode::kUnavailable, "cannot use PostgreSQL job store: the server is in recovery");
     const auto server = server_.lock();
@@ -194,6 +201,9 @@ class PostgresqlDatabase final : public Database {
                   "cannot use PostgreSQL job store: the server is a former primary (timeline={}, expected {}); stop "
                   "it, or restart this coordinator if the database was recreated",
                   timeline, server->timeline);
+    }
+    if (is_new_connection || timeline > server->timeline) {
+      server->description = fmt::format("address={}, timeline={}", connection.describe_address(), timeline);
     }
     server->timeline = timeline;
   }

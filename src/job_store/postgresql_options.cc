@@ -31,14 +31,6 @@ bool has_ambiguous_user_information(std::string_view url) {
   return url.substr(0, url.find('?')).contains('@');
 }
 
-bool are_local_hosts(std::string_view hosts) {
-  return std::ranges::all_of(std::views::split(hosts, ','), [](const auto& part) {
-    const std::string_view host(part);
-    return host.empty() || host.starts_with('/') || host == "localhost" || host == "::1" ||
-           (host.starts_with("127.") && host.find_first_not_of("0123456789.") == std::string_view::npos);
-  });
-}
-
 void add_defaults(PostgresqlOptions& options) {
   const auto set_default = [&](const char* keyword, const char* variable, const char* value) -> std::string& {
     return options.try_emplace(keyword, find_variable(variable) ? find_variable(variable) : value).first->second;
@@ -64,6 +56,14 @@ void add_defaults(PostgresqlOptions& options) {
 }
 
 }  // namespace
+
+bool are_local_hosts(std::string_view hosts) {
+  return std::ranges::all_of(std::views::split(hosts, ','), [](const auto& part) {
+    const std::string_view host(part);
+    return host.empty() || host.starts_with('/') || host == "localhost" || host == "::1" ||
+           (host.starts_with("127.") && host.find_first_not_of("0123456789.") == std::string_view::npos);
+  });
+}
 
 PostgresqlOptions parse_postgresql_options(const std::string& connection_string) {
   const std::unique_ptr<PQconninfoOption, decltype(&PQconninfoFree)> parsed(

@@ -13,4 +13,7 @@ using PostgresqlOptions = std::map<std::string, std::string>;
 // Throws kInvalidArgument with a message that quotes no part of the string, since any part may be the password.
 [[nodiscard]] PostgresqlOptions parse_postgresql_options(const std::string& connection_string);
 
+// Whether each of the comma-separated `hosts` is a socket directory or a loopback address.
+[[nodiscard]] bool are_local_hosts(std::string_view hosts);
+
 }  // namespace coreset

@@ -10,6 +10,7 @@
 
 #include "base/error.h"
 #include "base/file_descriptor.h"
+#include "base/guarded.h"
 #include "job_store/connection_pool.h"
 #include "job_store/space_reserve.h"
 #include "job_store/sqlite_connection.h"
@@ -33,6 +34,15 @@ constexpr std::int64_t kMinFreeSizeBytes = 2 * kMinLogSizeBytes;
 std::int64_t get_file_size(const std::string& path) {
   struct stat status{};
   return stat(path.c_str(), &status) == 0 ? status.st_size : 0;
+}
+
+// Returns nothing for a missing file. File systems reuse inodes, so it is empty without a birth time.
+std::optional<std::string> identify_file(const std::string& path) {
+  struct statx status{};
+  if (statx(AT_FDCWD, path.c_str(), 0, STATX_INO | STATX_BTIME, &status) != 0) return std::nullopt;
+  if ((status.stx_mask & STATX_BTIME) == 0) return "";
+  return fmt::format("inode={}, birth_time={}.{:09}", status.stx_ino, status.stx_btime.tv_sec,
+                     status.stx_btime.tv_nsec);
 }
 
 class SqliteDatabase final : public Database {
@@ -74,6 +84,13 @@ class SqliteDatabase final : public Database {
       run_checkpoint(access < Access::kReservedWrite ? kReserveSizeBytes : 0);
       run_write(access, body);
     }
+  }
+
+  std::string describe_server() override {
+    const std::optional<std::string> identity = identify_file(path_);
+    if (identity && identity == *writer_file_.lock()) return *identity;
+    throw Error(ErrorCode::kUnavailable,
+                "the job store (path={}) was removed or replaced while in use; restart the coordinator", path_);
   }
 
   void reserve_space() override {
@@ -121,7 +138,10 @@ class SqliteDatabase final : public Database {
     std::unique_lock bulk_lock(bulk_writer_mutex_, std::defer_lock);
     if (access == Access::kBulkWrite) bulk_lock.lock();
     const auto lock = lock_writer();
-    if (!writer_) writer_ = connect_writer();
+    if (!writer_) {
+      writer_ = connect_writer();
+      *writer_file_.lock() = identify_file(path_);
+    }
     writer_->run_transaction("BEGIN IMMEDIATE", [&](Transaction& transaction) {
       body(transaction);
       if (access >= Access::kReservedWrite) return;
@@ -181,6 +201,7 @@ class SqliteDatabase final : public Database {
   std::unique_ptr<SqliteConnection> writer_;
   SpaceReserve reserve_;
   Clock::time_point bulk_write_time_;
+  Guarded<std::optional<std::string>> writer_file_;
   ConnectionPool<SqliteConnection> readers_;
   ConnectionPool<SqliteConnection> bulk_readers_;
   std::condition_variable_any log_grown_;

@@ -70,6 +70,11 @@ bool apply_record(const std::string& bytes, ReplicaState& state) {
 
 LogFile::LogFile(FileSystem& file_system, std::filesystem::path directory)
     : file_system_(file_system), directory_(std::move(directory)), path_(directory_ / kFileName) {
+  lock_directory();
+}
+
+void LogFile::lock_directory() {
+  lock_.reset();
   create_durable_directory(file_system_, directory_);
   lock_ = file_system_.lock_path(directory_, false);
   if (!lock_) throw Error(ErrorCode::kConflict, "another process uses directory={}", directory_.string());
@@ -91,27 +96,49 @@ LogFile::End LogFile::read_records(File& file, ReplicaState& state) {
 }
 
 ReplicaState LogFile::load_state() {
+  // The directory may have been removed or replaced since the last load.
+  lock_directory();
+  file_.reset();
   ReplicaState state;
   if (!std::ranges::contains(file_system_.list_directory(directory_), kFileName)) return state;
   file_ = file_system_.create_file(path_);
-  const FileHeader header =
-      file_->get_status().size_bytes >= sizeof(FileHeader) ? read_header<FileHeader>(*file_, 0) : FileHeader();
-  const bool is_header_valid = header.magic == kMagic && header.checksum == compute_header_checksum(header);
-  if (is_header_valid && header.version != kFormatVersion) {
-    throw Error(ErrorCode::kConflict, "cannot read {}: format_version={}, expected {}; run the release that wrote it",
-                path_.string(), header.version, kFormatVersion);
+  status_ = file_->get_status();
+  FileHeader header;
+  try {
+    if (file_->get_status().size_bytes >= sizeof(FileHeader)) header = read_header<FileHeader>(*file_, 0);
+    const bool is_header_valid = header.magic == kMagic && header.checksum == compute_header_checksum(header);
+    if (is_header_valid && header.version != kFormatVersion) {
+      throw Error(ErrorCode::kConflict, "cannot read {}: format_version={}, expected {}; run the release that wrote it",
+                  path_.string(), header.version, kFormatVersion);
+    }
+    end_ = read_records(*file_, state);
+    if (!is_header_valid || end_.size_bytes < header.synced_size_bytes) {
+      state.damage = fmt::format("{} is damaged at offset={}", path_.string(), is_header_valid ? end_.size_bytes : 0);
+    }
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::kUnavailable) throw;
+    state.damage = error.what();
   }
-  end_ = read_records(*file_, state);
-  if (!is_header_valid || end_.size_bytes < header.synced_size_bytes) {
+  if (!state.damage.empty()) {
     state.replica_id = 0;
-    state.damage = fmt::format("{} is damaged at offset={}", path_.string(), is_header_valid ? end_.size_bytes : 0);
     return state;
   }
   // The previous process may have ended before its syncs.
   file_->sync_contents();
   file_system_.sync_directory(directory_);
   if (end_.size_bytes > header.synced_size_bytes) write_file_header(*file_, end_.size_bytes);
+  status_ = file_->get_status();
   return state;
+}
+
+void LogFile::check_ownership() {
+  if (!file_) return;
+  try {
+    if (file_system_.open_file(path_)->get_status() == status_) return;
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::kNotFound) throw;
+  }
+  throw Error(ErrorCode::kDataLoss, "{} was removed or changed by another program", path_.string());
 }
 
 LogFile::End LogFile::write_record(File& file, End end, const ReplicaState& state, std::uint64_t kept_count,
@@ -128,16 +155,34 @@ LogFile::End LogFile::write_record(File& file, End end, const ReplicaState& stat
 }
 
 void LogFile::store_state(const ReplicaState& state, std::uint64_t kept_count) {
-  if (kept_count == 0) return rewrite_file(state);
-  const End end =
-      write_record(*file_, end_, state, kept_count, state.chain.list_entries(kept_count, state.chain.get_size_bytes()));
-  file_->sync_contents();
-  end_ = end;
-  write_file_header(*file_, end_.size_bytes);
+  if (kept_count == 0 || needs_rewrite_) {
+    rewrite_file(state);
+  } else {
+    append_record(state, kept_count);
+  }
+  // The file may have been removed during the write.
+  check_ownership();
+}
+
+void LogFile::append_record(const ReplicaState& state, std::uint64_t kept_count) {
+  check_ownership();
+  try {
+    const End end = write_record(*file_, end_, state, kept_count,
+                                 state.chain.list_entries(kept_count, state.chain.get_size_bytes()));
+    file_->sync_contents();
+    end_ = end;
+    write_file_header(*file_, end_.size_bytes);
+  } catch (const Error& error) {
+    needs_rewrite_ = error.get_code() == ErrorCode::kUnavailable;
+    status_ = file_->get_status();
+    throw;
+  }
+  status_ = file_->get_status();
 }
 
 void LogFile::rewrite_file(const ReplicaState& state) {
   const std::filesystem::path pending_path = path_.string() + ".pending";
+  if (!file_system_.has_directory(directory_)) lock_directory();
   file_system_.remove_file(pending_path);
   std::unique_ptr<File> file = file_system_.create_file(pending_path);
   End end{.size_bytes = sizeof(FileHeader)};
@@ -150,9 +195,13 @@ void LogFile::rewrite_file(const ReplicaState& state) {
   write_file_header(*file, end.size_bytes);
   file->sync_contents();
   file_system_.rename_file(pending_path, path_);
-  file_system_.sync_directory(directory_);
   file_ = std::move(file);
+  status_ = file_->get_status();
   end_ = end;
+  // Until the name is durable, a record must not be appended to this file.
+  needs_rewrite_ = true;
+  file_system_.sync_directory(directory_);
+  needs_rewrite_ = false;
 }
 
 }  // namespace coreset

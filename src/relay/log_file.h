@@ -21,9 +21,10 @@ class LogFile final : public LogStorage {
   // Creates and locks `directory`; throws kConflict if another process has it. `file_system` must outlive the object.
   LogFile(FileSystem& file_system, std::filesystem::path directory);
 
-  // Throws kConflict for the format of a later release.
+  // Throws kConflict for the format of a later release. A read error counts as damage.
   [[nodiscard]] ReplicaState load_state() override;
   void store_state(const ReplicaState& state, std::uint64_t kept_count) override;
+  void check_ownership() override;
 
  private:
   // Where the next record starts, and the seed of its checksum.
@@ -36,6 +37,8 @@ class LogFile final : public LogStorage {
   static End read_records(File& file, ReplicaState& state);
   static End write_record(File& file, End end, const ReplicaState& state, std::uint64_t kept_count,
                           SerializedEntries entries);
+  void lock_directory();
+  void append_record(const ReplicaState& state, std::uint64_t kept_count);
   void rewrite_file(const ReplicaState& state);
 
   FileSystem& file_system_;
@@ -43,7 +46,11 @@ class LogFile final : public LogStorage {
   std::filesystem::path path_;
   std::unique_ptr<FileLock> lock_;
   std::unique_ptr<File> file_;
+  // Of file_, after the last access. Any other status at path_ is another program's change.
+  FileStatus status_;
   End end_;
+  // After an I/O error, the blocks may stay unwritable, and the cached pages may differ from them.
+  bool needs_rewrite_ = false;
 };
 
 }  // namespace coreset

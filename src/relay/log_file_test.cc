@@ -104,6 +104,47 @@ TEST_F(LogFileTest, ShorterRecordFollowsAFailedOne) {
   EXPECT_EQ(describe_state(LogFile(disk, kDirectory).load_state()), describe_state(state));
 }
 
+TEST_F(LogFileTest, FileThatAnotherProgramHasChangedAcknowledgesNothing) {
+  store_entries(1);
+  const std::string backup = read_whole_file(disk, kPath);
+  const std::vector<std::function<void()>> changes{[&] { disk.remove_file(kPath); },
+                                                   [&] { disk.resize_file(kPath, 0); },
+                                                   [&] {
+                                                     disk.resize_file(kPath, 0);
+                                                     disk.create_file(kPath)->write_at(0, backup);
+                                                   },
+                                                   [&] {
+                                                     disk.create_file(kDirectory / "copy")->write_at(0, backup);
+                                                     disk.rename_file(kDirectory / "copy", kPath);
+                                                   }};
+  for (const auto& change_file : changes) {
+    store_entries(3);
+    LogFile file(disk, kDirectory);
+    state = file.load_state();
+    file.check_ownership();
+    change_file();
+    EXPECT_THAT([&] { file.check_ownership(); }, throws_error(ErrorCode::kDataLoss));
+    EXPECT_THAT([&] { file.store_state(state, 4); }, throws_error(ErrorCode::kDataLoss));
+    EXPECT_LE(file.load_state().chain.get_entry_count(), 2);
+    file.store_state(state, 0);
+    EXPECT_EQ(describe_state(file.load_state()), describe_state(state));
+  }
+}
+
+TEST_F(LogFileTest, FileWithAnUnwritableBlockIsReplaced) {
+  store_entries(1);
+  LogFile file(disk, kDirectory);
+  state = file.load_state();
+  disk.set_fault_hook([](FileOperation operation, const auto& path) {
+    if (operation == FileOperation::kSyncFile && path == kPath) throw Error(ErrorCode::kUnavailable, "I/O error");
+  });
+  state.chain.append_entry(make_payload_entry("entry"));
+  EXPECT_THAT([&] { file.store_state(state, 2); }, throws_error(ErrorCode::kUnavailable));
+  file.store_state(state, 2);
+  disk.set_fault_hook(nullptr);
+  EXPECT_EQ(describe_state(file.load_state()), describe_state(state));
+}
+
 TEST_F(LogFileTest, LaterFormatAndSecondProcessAreRefused) {
   store_entries(1);
   std::string header = read_whole_file(disk, kPath).substr(0, 24);

@@ -217,15 +217,16 @@ JobStoreConfig read_job_store(const TableReader& root) {
 double convert_to_seconds(Milliseconds duration) { return std::chrono::duration<double>(duration).count(); }
 
 ClusterLimits read_limits(const TableReader& root) {
-  const TableReader table =
-      root.read_table("limits", {"max_concurrent_jobs", "max_queued_jobs", "relay_memory_mib", "coordinator_memory_mib",
-                                 "relay_store_mib", "retention_days", "progress_timeout_seconds"});
+  const TableReader table = root.read_table(
+      "limits", {"max_concurrent_jobs", "max_queued_jobs", "relay_memory_mib", "coordinator_memory_mib",
+                 "relay_store_mib", "retention_days", "progress_timeout_seconds", "log_heartbeat_seconds"});
   const auto read_memory = [&](std::string_view key, std::uint64_t default_bytes) {
     return table.read_count(key, default_bytes >> kMebibyteShift, 1, kMaxMemoryMebibytes) << kMebibyteShift;
   };
   const ClusterLimits defaults;
-  const double timeout_seconds =
-      table.read_number("progress_timeout_seconds", convert_to_seconds(defaults.progress_timeout), 0.1, 3600.0);
+  const auto read_duration = [&](std::string_view key, Milliseconds default_duration) {
+    return Milliseconds(std::llround(table.read_number(key, convert_to_seconds(default_duration), 0.1, 3600.0) * 1000));
+  };
   return {
       .max_concurrent_jobs = table.read_count("max_concurrent_jobs", defaults.max_concurrent_jobs, 1, 64),
       .max_queued_jobs = table.read_count("max_queued_jobs", defaults.max_queued_jobs, 0, 100'000),
@@ -233,7 +234,8 @@ ClusterLimits read_limits(const TableReader& root) {
       .coordinator_memory_bytes = read_memory("coordinator_memory_mib", defaults.coordinator_memory_bytes),
       .relay_store_bytes = read_memory("relay_store_mib", defaults.relay_store_bytes),
       .retention_days = table.read_number("retention_days", defaults.retention_days, 0.0, 36'500.0),
-      .progress_timeout = Milliseconds(std::llround(timeout_seconds * 1000)),
+      .progress_timeout = read_duration("progress_timeout_seconds", defaults.progress_timeout),
+      .log_heartbeat_interval = read_duration("log_heartbeat_seconds", defaults.log_heartbeat_interval),
   };
 }
 

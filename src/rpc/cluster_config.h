@@ -77,6 +77,8 @@ struct ClusterLimits {
   double retention_days = 30;
   // A call fails after this long without a byte or a heartbeat from its peer.
   Milliseconds progress_timeout{10'000};
+  // The longest time between the leader's calls to a member of the catalog log.
+  Milliseconds log_heartbeat_interval{20'000};
   // Unless 0, limits the rows of a sample page and of a coreset part, so that a small job has several. It changes
   // results and gains nothing, so the file has no such key; the simulation sets it (journal 0065).
   std::uint32_t max_message_row_count = 0;

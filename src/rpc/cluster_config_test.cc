@@ -72,6 +72,7 @@ TEST_F(ClusterConfigTest, SortsMembersAndResolvesPathsAgainstTheFile) {
 TEST_F(ClusterConfigTest, FormattedFileLoadsAsTheSameConfig) {
   ClusterConfig config = load_text(kValidFile);
   config.regions[0].sites[1].name = "東京/'a' \\xff\u00a0\u2028 #🙂";
+  config.limits.log_heartbeat_interval = Milliseconds(1500);
   EXPECT_EQ(load_text(format_cluster_config(config, path)), config);
 }
 

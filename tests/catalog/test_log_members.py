@@ -19,17 +19,15 @@ MONDAY, TUESDAY = ("site-0", "monday"), ("site-0", "tuesday")
 
 
 def test_paused_member_delays_neither_commits_nor_a_restart(tmp_path):
-    with LogCluster(tmp_path, 4) as cluster:
+    # No call to the paused relay times out within this test.
+    with LogCluster(tmp_path, 4, progress_timeout_seconds=3600) as cluster:
         cluster.start_nodes()
         assert cluster.get_member_states().keys() == {None, "relay-1", "relay-2", "relay-3"}
         cluster.processes["relay-2"].send_signal(signal.SIGSTOP)
-        start_time = time.monotonic()
         cluster.ingest_rows(*MONDAY)
         cluster.kill_nodes("main")
         cluster.start_nodes("main")
         cluster.ingest_rows(*TUESDAY)
-        # One call to the paused relay takes 10 s to fail.
-        assert time.monotonic() - start_time < 9
         cluster.processes["relay-2"].send_signal(signal.SIGCONT)
         cluster.wait_for_members()
 
@@ -43,14 +41,16 @@ def test_lost_quorum_stops_commits_but_not_reads(tmp_path):
             cluster.ingest_rows(*TUESDAY, retry_seconds=0)
         assert cluster.list_partitions() == {MONDAY}
         assert "cannot commit, so ingests and new jobs wait" in cluster.run_command("nodes")
+        assert cluster.is_ready("main")
         metrics = cluster.send_request("main", "/metrics")[1].splitlines()
         assert "coreset_catalog_log_can_commit 0" in metrics
         assert 'coreset_catalog_replica_current{node="relay-1",role="relay"} 0' in metrics
-        assert 'coreset_catalog_replica_current{node="",role="job_store"} 1' in metrics
+        store_sample = 'coreset_catalog_replica_current{node="",role="job_store"} 1'
+        wait_until(lambda: store_sample in cluster.send_request("main", "/metrics")[1].splitlines())
 
         cluster.kill_nodes("main")
         cluster.start_nodes("main")
-        assert "relay=relay-1" in cluster.wait_for_log_error("main")
+        cluster.wait_for_log_error("main", "relay=relay-1")
         status, body = cluster.send_request("main", "/v1/ready", has_token=False)
         assert status == 503
         assert "catalog log" in body
@@ -82,6 +82,48 @@ def test_replaced_relay_disk_catches_up_and_votes_again(tmp_path, store_kind, re
         assert cluster.list_partitions() == {MONDAY, TUESDAY, ("site-0", "wednesday")}
 
 
+@pytest.mark.parametrize("fault", ["restart", "removed_file", "removed_directory"])
+def test_idle_leader_refills_an_empty_relay(tmp_path, fault):
+    with LogCluster(tmp_path, 1, log_heartbeat_seconds=0.1) as cluster:
+        path = cluster.get_disk("relay-0") / "catalog.replica"
+        cluster.start_nodes()
+        cluster.ingest_rows(*MONDAY)
+        if fault == "restart":
+            cluster.replace_disk("relay-0")
+        else:
+            (path if fault == "removed_file" else path.parent).rename(tmp_path / "removed")
+        wait_until(lambda: path.exists() and b"monday" in path.read_bytes())
+        cluster.wait_for_members()
+        cluster.kill_nodes("main", "relay-0")
+        cluster.start_nodes("relay-0", "spare")
+        assert cluster.list_partitions() == {MONDAY}
+
+
+def test_job_store_whose_file_is_removed_is_failing(tmp_path):
+    with LogCluster(tmp_path, 2) as cluster:
+        cluster.start_nodes()
+        cluster.wait_for_members()
+        cluster.stores["main"].path.unlink()
+        wait_until(lambda: "removed or replaced" in (cluster.get_log_status()["members"][0]["error"] or ""))
+
+
+def test_rebuilt_relay_joins_a_job_store_that_is_the_only_member(tmp_path):
+    with LogCluster(tmp_path, 1) as cluster:
+        cluster.start_nodes()
+        cluster.ingest_rows(*MONDAY)
+        cluster.kill_nodes("relay-0")
+        shutil.rmtree(cluster.get_disk("relay-0"))
+        assert "do not restore the job store" in cluster.run_command("catalog-recover", "--lost", "relay-0")
+        cluster.stores["main"].back_up(tmp_path / "backup")
+        cluster.ingest_rows(*TUESDAY)
+        cluster.start_nodes("relay-0")
+        wait_until(lambda: cluster.get_member_states() == {None: "current", "relay-0": "current"})
+        cluster.kill_nodes("main")
+        cluster.stores["main"].restore(tmp_path / "backup")
+        cluster.start_nodes("main")
+        assert cluster.list_partitions() == {MONDAY, TUESDAY}
+
+
 def test_log_is_repaired_one_round_timeout_after_a_rollback(tmp_path):
     with LogCluster(tmp_path, 1) as cluster:
         cluster.start_nodes()
@@ -105,7 +147,7 @@ def test_catalog_recover_removes_lost_members(tmp_path, store_kind, is_leader_re
         if is_leader_restarted:
             cluster.kill_nodes("main")
             cluster.start_nodes("main")
-            assert "catalog-recover" in cluster.wait_for_log_error("main")
+            cluster.wait_for_log_error("main", "catalog-recover")
         with pytest.raises(CommandError, match="relay=relay-2"):
             cluster.run_command("catalog-recover", "--lost", "relay-1", "misspelled", retry_seconds=0)
 
@@ -132,6 +174,7 @@ def test_catalog_recover_without_a_write_quorum_needs_consent(tmp_path):
         cluster.run_command("catalog-replicas", "relay-0")
         cluster.kill_nodes("main")
         cluster.start_nodes("spare")
+        cluster.run_command("catalog-recover", "--lost", *lost_relays)
         assert cluster.list_partitions() == {MONDAY}
 
 
@@ -150,6 +193,8 @@ def test_catalog_replicas_moves_the_log(tmp_path):
         cluster.run_command("catalog-replicas", "relay-0")
         cluster.kill_nodes("main", *cluster.relays[1:])
         cluster.start_nodes("spare")
+        cluster.wait_for_log_error("spare", "no later log; relay=relay-1")
+        cluster.run_command("catalog-recover", "--lost", *cluster.relays[1:])
         assert cluster.list_partitions() == {MONDAY, TUESDAY}
 
         cluster.start_nodes(*cluster.relays[1:])
@@ -172,7 +217,7 @@ def test_replica_of_another_cluster_is_reported_and_unchanged(tmp_path):
         assert cluster.list_partitions() == {MONDAY}
         cluster.kill_nodes("main")
         cluster.start_nodes("spare")
-        wait_until(lambda: "different clusters" in cluster.wait_for_log_error("spare"))
+        cluster.wait_for_log_error("spare", "different clusters")
         original_bytes = (other.get_disk("relay-0") / "catalog.replica").read_bytes()
         assert (cluster.get_disk("relay-1") / "catalog.replica").read_bytes() == original_bytes
 
@@ -180,7 +225,7 @@ def test_replica_of_another_cluster_is_reported_and_unchanged(tmp_path):
 def test_first_start_waits_for_every_relay(tmp_path):
     with LogCluster(tmp_path, 4) as cluster:
         cluster.start_nodes(*cluster.relays[1:], "site-0", "main")
-        assert "cannot create the catalog log" in cluster.wait_for_log_error("main")
+        cluster.wait_for_log_error("main", "cannot create the catalog log")
         cluster.start_nodes("relay-0")
         cluster.ingest_rows(*MONDAY)
 

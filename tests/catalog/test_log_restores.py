@@ -5,10 +5,11 @@ import subprocess
 
 import numpy as np
 import pytest
-from log_cluster import LogCluster
+from log_cluster import LogCluster, PostgresqlStore, SqliteStore
 
 import coreset
 from harness.product import CommandError, run_command
+from history.postgresql import PostgresqlServer
 
 ON_BOTH_STORES = pytest.mark.parametrize("store_kind", ["sqlite", "postgresql"])
 
@@ -90,7 +91,7 @@ def test_loss_of_the_leaders_region_loses_no_command(tmp_path, store_kind):
         assert count_job_rows(cluster, excluded_sites=["site-0"]) == 1200
 
         cluster.start_nodes("relay-0", "main")
-        assert "has replaced its job store" in cluster.wait_for_log_error("main")
+        cluster.wait_for_log_error("main", "has replaced its job store")
         assert cluster.send_request("main", "/v1/ready")[0] == 503
         assert cluster.send_request("spare", "/v1/ready")[0] == 200
 
@@ -110,7 +111,74 @@ def test_running_leader_stands_by_for_another_job_store(tmp_path, store_kind):
 
         with pytest.raises(CommandError):
             run_command("drop-partition", "monday", site="site-0", config=old_config_path, retry_seconds=1)
-        assert "has replaced its job store" in cluster.wait_for_log_error("main")
+        cluster.wait_for_log_error("main", "has replaced its job store")
+        assert cluster.list_partitions() == {("site-0", "monday"), ("site-0", "tuesday")}
+
+
+def test_idle_leader_stands_by_for_another_job_store(tmp_path):
+    with LogCluster(tmp_path, 2, log_heartbeat_seconds=0.1) as cluster:
+        cluster.start_nodes()
+        cluster.ingest_rows("site-0", "monday")
+        cluster.start_nodes("spare")
+        cluster.wait_for_log_error("main", "has replaced its job store")
+        assert not cluster.is_ready("main")
+
+
+def test_backup_from_before_a_change_of_members_waits_for_the_later_ones(tmp_path):
+    with LogCluster(tmp_path, 4) as cluster:
+        cluster.start_nodes()
+        cluster.run_command("catalog-replicas", "relay-0")
+        cluster.stores["main"].back_up(tmp_path / "backup")
+        cluster.run_command("catalog-replicas")
+        cluster.ingest_rows("site-1", "monday")
+        cluster.kill_nodes("main", *cluster.relays[1:])
+        cluster.stores["main"].restore(tmp_path / "backup")
+        cluster.replace_disk("relay-0")
+        cluster.start_nodes("main")
+        cluster.wait_for_log_error("main", "no later log; relay=relay-1")
+        cluster.start_nodes(*cluster.relays[1:])
+        assert cluster.list_partitions() == {("site-1", "monday")}
+
+
+@pytest.mark.parametrize("is_promoted", [False, True])
+def test_former_server_stands_by_after_its_clone_has_led(tmp_path, is_promoted):
+    with LogCluster(tmp_path, 1, "postgresql") as cluster:
+        cluster.start_nodes()
+        cluster.ingest_rows("site-0", "monday")
+        cluster.kill_nodes("main")
+        with PostgresqlServer(cluster.stores["main"].server, is_replica=is_promoted) as clone:
+            if is_promoted:
+                clone.promote_replica()
+            cluster.stores["spare"] = PostgresqlStore(clone, "main")
+            cluster.start_nodes("spare")
+            job_id = cluster.run_job()["job_id"]
+            cluster.kill_nodes("spare")
+
+            cluster.start_nodes("main")
+            assert not cluster.wait_for_recovery("main")
+            cluster.start_nodes("spare")
+            assert cluster.create_client().get_job(job_id)["state"] == "done"
+
+
+def test_former_sqlite_file_stands_by_after_its_copy_has_led_at_the_same_path(tmp_path):
+    if int(subprocess.check_output(["stat", "--format=%W", tmp_path])) == 0:
+        pytest.skip("the file system records no birth times")
+    with LogCluster(tmp_path, 1) as cluster:
+        volume, original = tmp_path / "volume", tmp_path / "original"
+        volume.mkdir()
+        cluster.stores["main"] = SqliteStore(volume / "jobs.sqlite")
+        cluster.start_nodes()
+        cluster.ingest_rows("site-0", "monday")
+        cluster.kill_nodes("main")
+        shutil.copytree(volume.rename(original), volume)
+        cluster.start_nodes("main")
+        cluster.ingest_rows("site-0", "tuesday")
+        cluster.kill_nodes("main")
+        volume.rename(tmp_path / "copy")
+        original.rename(volume)
+        cluster.start_nodes("main")
+        assert not cluster.wait_for_recovery("main")
+        cluster.run_command("catalog-recover")
         assert cluster.list_partitions() == {("site-0", "monday"), ("site-0", "tuesday")}
 
 

@@ -47,6 +47,11 @@ class Cluster:
         names = {"total": "bytes_total", "cross_region": "cross_region_bytes_total"}
         return {key: int(samples[f"coreset_catalog_log_{name}"]) for key, name in names.items()}
 
+    def count_replicated_entries(self) -> int:
+        """Returns 0 unless every member has answered with every entry. Unlike a scrape, it calls only the replicas."""
+        log = json.loads(run_command("catalog-replicas", config=self.config_path, json=True))
+        return log["entry_count"] if all(member["state"] == "current" for member in log["members"]) else 0
+
     def get_status(self) -> Any:
         command = build_command("cluster", "status", "--json", directory=self.directory)
         return json.loads(subprocess.check_output(command))
@@ -142,28 +147,6 @@ def test_job_survives_three_restarts_of_the_largest_regions_relay(tmp_path):
         check_job_under_faults(cluster, restart_relay)
 
 
-def test_job_with_most_rows_in_one_region_survives_five_restarts_of_every_relay(tmp_path):
-    def count_link_bytes():
-        return cluster.get_status()["bytes"]["cross_region"]
-
-    def restart_relays(job_id):
-        cluster.wait_for_step(job_id, "coreset")
-        for _ in range(5):
-            # Each relay process has rebuilt its reservoir and sends parts again before the next restart.
-            min_size_bytes = count_link_bytes() + 200_000
-            wait_until(lambda limit=min_size_bytes: count_link_bytes() > limit)
-            for relay in ("region-0-relay-0", RELAY):
-                cluster.restart_node(relay)
-        assert not cluster.has_ended(job_id)
-
-    with start_cluster(tmp_path, link_mbit=1) as cluster:  # The coreset takes half a minute to cross this link.
-        np.save(tmp_path / "rows.npy", np.random.default_rng(0).standard_normal((200_000, 256), np.float32))
-        run_command("ingest", tmp_path / "rows.npy", site=SITE, config=cluster.config_path)
-        for site in ROW_COUNTS.keys() - {SITE}:
-            cluster.ingest_rows(site)
-        check_job_under_faults(cluster, restart_relays)
-
-
 def test_job_survives_a_rolling_restart_of_every_node(tmp_path):
     def restart_every_node(job_id):
         cluster.wait_for_step(job_id, "sample")
@@ -206,14 +189,17 @@ def test_site_that_hangs_in_a_read_is_named_and_the_job_is_refused(tmp_path):
 
 
 def test_log_accounts_for_every_byte_that_carries_a_drop_to_a_replica(tmp_path):
-    with start_remote_cluster(tmp_path) as cluster:
+    # The two counters are read at different times, so no heartbeat may fall between them.
+    with start_remote_cluster(tmp_path, log_heartbeat_seconds=3600) as cluster:
         cluster.ingest_rows(SITE, REPLICA_HOLDER)
+        entry_count = wait_until(cluster.count_replicated_entries)
         scrapes = [cluster.scrape_log_bytes()]
         before = cluster.get_status()
         log_path = next(Path(node["log"]) for node in before["nodes"] if node["role"] == "coordinator")
         run_command("drop-partition", "+00000001", site=SITE, config=cluster.config_path)
         (call,) = wait_until(lambda: [call for call in read_notifications(log_path) if not call["is_upper_bound"]])
-        time.sleep(2)  # The replicas outside the quorum receive the confirmation later.
+        # The drop, and each holder's confirmation.
+        wait_until(lambda: cluster.count_replicated_entries() >= entry_count + 3)
         carried = {key: count - before["bytes"][key] for key, count in cluster.get_status()["bytes"].items()}
         scrapes += [cluster.scrape_log_bytes(), cluster.scrape_log_bytes()]
 

@@ -15,11 +15,12 @@ from history.local_cluster import signal_children
 class PostgresqlServer:
     """A context manager. The server listens only on a Unix socket in its own directory.
 
-    With `primary`, it is a streaming replica of that server.
+    With `primary`, it is a streaming replica of that server, or without `is_replica` a restored base backup of it.
     """
 
-    def __init__(self, primary: Self | None = None) -> None:
+    def __init__(self, primary: Self | None = None, is_replica: bool = True) -> None:
         self._primary = primary
+        self._is_replica = is_replica
 
     def __enter__(self) -> Self:
         self.directory = Path(tempfile.mkdtemp(prefix="coreset-postgresql-"))
@@ -31,7 +32,7 @@ class PostgresqlServer:
             self._run_program(
                 "pg_basebackup",
                 f"--dbname={self._primary.url}",
-                "--write-recovery-conf",
+                *(["--write-recovery-conf"] if self._is_replica else []),
                 "--checkpoint=fast",
                 "--no-sync",
             )

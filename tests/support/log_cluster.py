@@ -42,7 +42,7 @@ class SqliteStore:
 
 class PostgresqlStore:
     def __init__(self, server, name):
-        server.run_statement(f"CREATE DATABASE {name}")
+        self.server = server
         self.url = server.url.replace("dbname=postgres", f"dbname={name}")
         self.config = f'postgresql_url = "{self.url}"'
 
@@ -65,8 +65,9 @@ class LogCluster(ExitStack):
     Commands go to the coordinator that was started last.
     """
 
-    def __init__(self, directory, region_count, store_kind="sqlite"):
+    def __init__(self, directory, region_count, store_kind="sqlite", **limits):
         super().__init__()
+        self.limits = limits
         self.directory = directory
         self.sites = [f"site-{index}" for index in range(region_count)]
         self.relays = [f"relay-{index}" for index in range(region_count)]
@@ -76,6 +77,8 @@ class LogCluster(ExitStack):
         else:
             server = self.enter_context(PostgresqlServer())
             self.stores = {name: PostgresqlStore(server, name) for name in ("main", "spare")}
+            for name in self.stores:
+                server.run_statement(f"CREATE DATABASE {name}")
         self.callback(lambda: self.kill_nodes(*self.processes))
         # Relays accept both coordinators, and never open the job store.
         self.relay_config_path = self.write_config("relay", 'postgresql_url = "dbname=unused"', ["main", "spare"])
@@ -97,6 +100,7 @@ class LogCluster(ExitStack):
         regions = {"main": 0, "spare": len(self.sites) - 1}
         nodes = [format_node(node, f'region = "region-{regions[node]}"') for node in coordinators]
         text = f"coordinators = [{', '.join(nodes)}]\njob_store = {{ {job_store} }}\n"
+        text += "".join(f"limits.{key} = {value}\n" for key, value in self.limits.items())
         for index, (relay, site) in enumerate(zip(self.relays, self.sites, strict=True)):
             text += f'[[regions]]\nname = "region-{index}"\n'
             for key, node in (("relays", relay), ("sites", site)):
@@ -183,5 +187,16 @@ class LogCluster(ExitStack):
         except urllib.error.HTTPError as error:
             return error.code, error.read().decode()
 
-    def wait_for_log_error(self, coordinator):
-        return wait_until(lambda: json.loads(self.send_request(coordinator, "/v1/health")[1])["catalog_log_error"])
+    def get_log_error(self, coordinator):
+        return json.loads(self.send_request(coordinator, "/v1/health")[1])["catalog_log_error"] or ""
+
+    def wait_for_log_error(self, coordinator, text):
+        wait_until(lambda: text in self.get_log_error(coordinator))
+
+    def wait_for_recovery(self, coordinator):
+        """Returns whether it leads, or else stands by."""
+        wait_until(lambda: self.is_ready(coordinator) or "stands by" in self.get_log_error(coordinator))
+        return self.is_ready(coordinator)
+
+    def is_ready(self, coordinator):
+        return self.send_request(coordinator, "/v1/ready")[0] == 200

@@ -14,6 +14,11 @@ namespace {
 
 constexpr std::string_view kRecoveryHint = "If relays are lost for good, run `coreset catalog-recover --lost NODE...`";
 
+// A probe also opens the connections that the seal uses, which takes up to three more round trips.
+constexpr Milliseconds kProbeTimeout = 4 * kRoundTimeout;
+// How long a probe with a quorum waits for the next relay, and so what an unresponsive one adds to a takeover.
+constexpr Milliseconds kStragglerTimeout{1000};
+
 // What the replies to one round show.
 struct Survey {
   // The replies that count. Each other node has an error.
@@ -23,6 +28,10 @@ struct Survey {
   std::optional<std::string> best_node;
   // Whether the job store has no log, and the relays have those of several clusters.
   bool is_ambiguous = false;
+  // Whether the members of the best log are too few to show that it is the newest.
+  bool needs_all_relays = false;
+  // Those that may have a later log, if `needs_all_relays`.
+  std::set<std::string> missing_relays;
   bool has_quorum = false;
 
   [[nodiscard]] const proto::LogReply& get_best_reply() const {
@@ -45,14 +54,30 @@ proto::LogRequest make_request(proto::LogRequest::Kind kind, std::uint64_t clust
   return request;
 }
 
+// Whether `replica`, which sent `store`, has led before, and lacks the later term of another server. A copy that has
+// not led is a backup that an operator has just restored. A server that coordinators reach under several addresses
+// lacks no term.
+bool is_former_server(const proto::LogReply& store, const proto::LogMember& replica,
+                      const proto::LogMember& last_member, const MemberSet& job_stores) {
+  const MemberSet& known_members = store.summary().last_epoch_entry().new_members();
+  return replica.server() != last_member.server() &&
+         (known_members.empty() || known_members[0].server() != last_member.server()) &&
+         std::ranges::any_of(job_stores, std::bind_front(is_same_member, replica));
+}
+
 class Recovery {
  public:
   Recovery(LogPeers& peers, Runtime& runtime, const RecoveryOptions& options, LeaderHistory& history)
       : peers_(peers), runtime_(runtime), options_(options), history_(history) {}
 
   SealedLog seal_log() {
-    if (!options_.forced && !history_.standby_reason.empty()) stand_by(history_.standby_reason);
-    Survey probe = run_round(make_request(proto::LogRequest::KIND_PROBE), {std::from_range, options_.relays});
+    const proto::LogRequest probe_request = make_request(proto::LogRequest::KIND_PROBE);
+    if (!options_.forced && !history_.standby_reason.empty()) {
+      const proto::LogReply store = peers_.call_replica(kJobStoreNode, probe_request, options_.stop_token);
+      if (store.SerializeAsString() == history_.standby_store_reply) stand_by(store, history_.standby_reason);
+    }
+    const std::set<std::string> configured_relays(std::from_range, options_.relays);
+    const Survey probe = run_round(probe_request, configured_relays);
     const std::uint64_t store_promise = probe.round.replies.at(kJobStoreNode).promised_epoch();
     const bool needs_new_id = check_job_store(probe, store_promise);
     const std::uint64_t epoch = options_.acquire_epoch(history_.max_promised_epoch + 1);
@@ -63,15 +88,18 @@ class Recovery {
 
     std::vector<std::string> first_relays = options_.default_relays;
     std::erase_if(first_relays, [&](const std::string& relay) { return probe.roster.is_declared_lost(relay); });
-    const Survey seal = run_round(
-        make_request(proto::LogRequest::KIND_SEAL, probe.get_best_reply().cluster_id(), epoch),
-        probe.best_node ? list_member_nodes(probe.get_epoch_entry()) : std::set(std::from_range, first_relays));
+    std::set<std::string> sealed_nodes =
+        probe.best_node ? list_member_nodes(probe.get_epoch_entry()) : std::set(std::from_range, first_relays);
+    if (probe.needs_all_relays) sealed_nodes.insert_range(configured_relays);
+    const Survey seal =
+        run_round(make_request(proto::LogRequest::KIND_SEAL, probe.get_best_reply().cluster_id(), epoch), sealed_nodes,
+                  probe.get_epoch_entry());
     if (check_job_store(seal, store_promise) || (probe.best_node && !seal.best_node)) {
       throw Error(ErrorCode::kUnavailable, "the catalog log changed during its recovery in epoch={}", epoch);
     }
     history_.led_epoch = epoch;
 
-    SealedLog log{.roster = seal.roster};
+    SealedLog log{.roster = seal.roster, .configured_relays = configured_relays};
     proto::LogEntry entry;
     entry.set_unix_ms(runtime_.get_unix_time().count());
     proto::EpochEntry& start = *entry.mutable_epoch() = seal.get_epoch_entry();
@@ -90,24 +118,41 @@ class Recovery {
   }
 
  private:
-  // Returns a survey with a recovery quorum, or throws.
-  Survey run_round(const proto::LogRequest& request, std::set<std::string> relays) {
+  // Returns a survey with a recovery quorum of its best log's members and of those of `known_entry`, or throws.
+  Survey run_round(const proto::LogRequest& request, std::set<std::string> relays,
+                   const proto::EpochEntry& known_entry = {}) {
     relays.erase(kJobStoreNode);
     if (options_.forced)
       std::erase_if(relays, [&](const auto& relay) { return options_.forced->lost_nodes.contains(relay); });
-    // If a quorum can be a single replica, only the others can show that it was rolled back.
-    const auto is_sufficient = [&](const RoundReplies& round) {
-      const Survey survey = survey_replies(round, relays);
-      return survey.has_quorum && !options_.forced && list_member_nodes(survey.get_epoch_entry()).size() > 1;
+    const bool is_probe = request.kind() == proto::LogRequest::KIND_PROBE;
+    const Milliseconds timeout = is_probe ? kProbeTimeout : kRoundTimeout;
+    const auto get_wait_time = [&](const RoundReplies& round) {
+      const Survey survey = survey_replies(round, relays, known_entry);
+      if (!survey.has_quorum || options_.forced) return timeout;
+      if (!is_probe) return Milliseconds(0);
+      return awaits_later_member(round, list_member_nodes(survey.get_epoch_entry())) ? timeout : kStragglerTimeout;
     };
     Survey survey = survey_replies(
-        run_replica_round(peers_, runtime_, relays, request, options_.stop_token, is_sufficient), relays);
+        run_replica_round(peers_, runtime_, relays, request, timeout, options_.stop_token, get_wait_time), relays,
+        known_entry);
     if (!survey.has_quorum) throw describe_failure(survey);
     check_data_loss(survey);
     return survey;
   }
 
-  Survey survey_replies(const RoundReplies& round, const std::set<std::string>& relays) {
+  // Whether `round` lacks a relay that may be a member of a later set. Without a change of members or of the
+  // configuration, the members are the default ones.
+  [[nodiscard]] bool awaits_later_member(const RoundReplies& round, const std::set<std::string>& members) const {
+    std::set<std::string> default_members(std::from_range, options_.default_relays);
+    default_members.insert(kJobStoreNode);
+    return members != default_members && std::ranges::any_of(options_.relays, [&](const std::string& relay) {
+             return !members.contains(relay) && !round.replies.contains(relay) && !round.errors.contains(relay);
+           });
+  }
+
+  Survey survey_replies(const RoundReplies& round, const std::set<std::string>& relays,
+                        const proto::EpochEntry& known_entry) {
+    std::set<std::string> missing_relays(std::from_range, options_.relays);
     Survey survey{.round = {.errors = round.errors}};
     if (options_.forced) survey.roster.force_recovery(options_.forced->lost_nodes);
     // The job store sorts first, so its cluster prevails.
@@ -117,6 +162,7 @@ class Recovery {
       if (is_other_cluster(reply, cluster_id)) {
         survey.round.errors[node] = kOtherClusterMessage;
         survey.is_ambiguous = created->first != kJobStoreNode;
+        missing_relays.erase(node);
         continue;
       }
       history_.max_promised_epoch = std::max(history_.max_promised_epoch, reply.promised_epoch());
@@ -124,6 +170,7 @@ class Recovery {
         survey.round.errors[node] = fmt::format("it has promised epoch={}", reply.promised_epoch());
         continue;
       }
+      missing_relays.erase(node);
       survey.round.replies[node] = reply;
       survey.roster.record_reply(node, reply);
       // The first entry of a creation that lost a race is in no committed log.
@@ -131,10 +178,18 @@ class Recovery {
       if (rank_log(reply) > rank_log(survey.get_best_reply())) survey.best_node = node;
     }
     const auto has_voted = [&](const std::string& node) { return survey.round.replies.contains(node); };
-    survey.has_quorum =
-        !survey.is_ambiguous && has_voted(kJobStoreNode) &&
-        (survey.best_node ? survey.roster.has_quorum(survey.get_epoch_entry(), QuorumKind::kRecovery, has_voted)
-                          : std::ranges::all_of(relays, has_voted));
+    survey.has_quorum = !survey.is_ambiguous && has_voted(kJobStoreNode) &&
+                        (survey.best_node || std::ranges::all_of(relays, has_voted));
+    for (const proto::EpochEntry* entry : {&survey.get_epoch_entry(), &known_entry}) {
+      survey.has_quorum &= survey.roster.has_quorum(*entry, QuorumKind::kRecovery, has_voted);
+      survey.needs_all_relays |=
+          list_member_nodes(*entry).size() == 1 || survey.roster.is_quorum_reduced(*entry, QuorumKind::kRecovery);
+    }
+    if (survey.has_quorum && survey.needs_all_relays) {
+      std::erase_if(missing_relays, [&](const std::string& relay) { return survey.roster.is_declared_lost(relay); });
+      survey.has_quorum = missing_relays.empty();
+      survey.missing_relays = std::move(missing_relays);
+    }
     return survey;
   }
 
@@ -147,7 +202,9 @@ class Recovery {
               "belong to different clusters; empty the directories of the other cluster's relays, and restart them",
               survey.best_node.value_or(""), fmt::join(std::views::keys(problems), ", ")};
     }
-    if (survey.best_node) {
+    if (!survey.missing_relays.empty()) {
+      std::erase_if(problems, [&](const auto& problem) { return !survey.missing_relays.contains(problem.first); });
+    } else if (survey.best_node) {
       const std::set<std::string> nodes = list_member_nodes(entry);
       std::erase_if(problems, [&](const auto& problem) { return !nodes.contains(problem.first); });
       for (const MemberSet* members : {&entry.old_members(), &entry.new_members()}) {
@@ -162,6 +219,12 @@ class Recovery {
     }
     std::string causes;
     for (const auto& [node, problem] : problems) causes += fmt::format("; {}: {}", describe_log_node(node), problem);
+    if (!survey.missing_relays.empty()) {
+      return {ErrorCode::kUnavailable,
+              "cannot recover the catalog log from its remaining members until every other relay has answered that "
+              "it has no later log{}. {}",
+              causes, kRecoveryHint};
+    }
     if (!survey.best_node) {
       return {ErrorCode::kUnavailable,
               "cannot create the catalog log until every relay has answered that it has none{}. {}", causes,
@@ -213,26 +276,26 @@ class Recovery {
     // Every coordinator of this job store seals it first.
     if (!options_.forced && history_.led_epoch > 0 && last_epoch > std::max(store_promise, history_.led_epoch) &&
         member.location() == store.location()) {
-      stand_by(
-          fmt::format("a copy of its job store has led in epoch={}; stop the coordinators of one copy, and restart "
-                      "those of the other",
-                      last_epoch));
+      stand_by(store, fmt::format(
+                          "a copy of its job store has led in epoch={}; stop the coordinators of one copy, and restart "
+                          "those of the other",
+                          last_epoch));
     }
-    if (member.replica_id() == store.replica_id() ||
-        !std::ranges::contains(survey.get_best_reply().summary().job_store_ids(), store.replica_id())) {
-      return false;
+    const MemberSet& job_stores = survey.get_best_reply().summary().job_stores();
+    const bool has_replaced_id = member.replica_id() != store.replica_id() &&
+                                 std::ranges::contains(job_stores, store.replica_id(), &proto::LogMember::replica_id);
+    // At the member's own location, a replaced ID comes from a backup that has overwritten it.
+    if (!options_.forced && ((has_replaced_id && member.location() != store.location()) ||
+                             is_former_server(store, survey.roster.make_members({})[0], member, job_stores))) {
+      stand_by(store, fmt::format("the catalog log has replaced its job store with that at {} ({}); to return to this "
+                                  "one, stop the other's coordinators and run `coreset catalog-recover`",
+                                  member.location(), member.server()));
     }
-    // At the member's own location, a backup has overwritten it.
-    if (!options_.forced && member.location() != store.location()) {
-      stand_by(fmt::format(
-          "the catalog log has replaced its job store with that at {}; to return to this one, stop the other's "
-          "coordinators and run `coreset catalog-recover`",
-          member.location()));
-    }
-    return true;
+    return has_replaced_id;
   }
 
-  [[noreturn]] void stand_by(const std::string& reason) {
+  [[noreturn]] void stand_by(const proto::LogReply& store, const std::string& reason) {
+    history_.standby_store_reply = store.SerializeAsString();
     history_.standby_reason = reason;
     throw Error(ErrorCode::kConflict, "this coordinator stands by: {}", reason);
   }

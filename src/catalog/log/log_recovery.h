@@ -24,8 +24,10 @@ struct LeaderHistory {
   // Of its last attempt that sealed a quorum, or 0.
   std::uint64_t led_epoch = 0;
   std::uint64_t max_promised_epoch = 0;
-  // Unless empty, another job store has taken over the log, and only a forced recovery makes an attempt.
+  // Unless empty, another job store has taken over the log. While this one gives the serialized reply that showed it,
+  // only a forced recovery calls the relays.
   std::string standby_reason;
+  std::string standby_store_reply;
 };
 
 struct RecoveryOptions {
@@ -44,11 +46,16 @@ struct RecoveryOptions {
 struct SealedLog {
   EntryChain chain;
   ReplicaRoster roster;
+  std::set<std::string> configured_relays;
 };
 
 // Probes the replicas, seals a recovery quorum and reads the best of its logs, or starts a log if no replica has one.
-// Unless forced, waits for no replica beyond a quorum. Errors name the cause and the remedy:
-//   kUnavailable  too few members answer.
+//
+// The members that a replica names may be those of a backup, so the probe also waits for the other configured relays.
+// A quorum that lost members have reduced, or that is the job store alone, needs the answers of all of them.
+//
+// Errors name the cause and the remedy:
+//   kUnavailable  too few replicas answer.
 //   kConflict     this job store was replaced; replicas have the logs of different clusters; or a forced recovery can
 //                 lose commits, and does not accept that.
 [[nodiscard]] SealedLog seal_log(LogPeers& peers, Runtime& runtime, const RecoveryOptions& options,

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/message.h"
+#include "catalog/log/membership.h"
 
 namespace coreset {
 namespace {
@@ -16,9 +17,10 @@ proto::LogSummary summarize_state(const ReplicaState& state) {
   if (chain.get_entry_count() == 0) return summary;
   *summary.mutable_last_epoch_entry() = chain.get_epoch_entries().rbegin()->second;
   summary.set_last_unix_ms(parse_message<proto::LogEntry>(chain.get_entry(chain.get_entry_count())).unix_ms());
+  MemberSet& stores = *summary.mutable_job_stores();
   for (const auto& [index, entry] : chain.get_epoch_entries()) {
-    const std::uint64_t replica_id = entry.new_members(0).replica_id();
-    if (!std::ranges::contains(summary.job_store_ids(), replica_id)) summary.add_job_store_ids(replica_id);
+    const proto::LogMember& store = entry.new_members(0);
+    if (std::ranges::none_of(stores, std::bind_front(is_same_member, store))) *stores.Add() = store;
   }
   return summary;
 }
@@ -29,9 +31,16 @@ proto::LogReply LogReplica::handle_request(const proto::LogRequest& request) {
   const std::scoped_lock lock(mutex_);
   if (!state_) load_state();
   proto::LogReply reply;
-  reply.set_is_accepted(apply_request(request, reply));
+  try {
+    reply.set_is_accepted(apply_request(request, reply));
+  } catch (const Error& error) {
+    if (error.get_code() == ErrorCode::kDataLoss) state_.reset();
+    throw;
+  }
   reply.set_replica_id(state_->replica_id);
   reply.set_location(state_->location);
+  reply.set_server(storage_.describe_server());
+  reply.set_table_id(state_->table_id);
   reply.set_promised_epoch(state_->promised_epoch);
   *reply.mutable_last() = state_->chain.get_last_position();
   reply.set_cluster_id(state_->chain.get_cluster_id());
@@ -53,12 +62,7 @@ void LogReplica::load_state() {
 
 void LogReplica::store_state() {
   if (!is_dirty_) return storage_.check_ownership();
-  try {
-    storage_.store_state(*state_, stored_count_);
-  } catch (const Error& error) {
-    if (error.get_code() == ErrorCode::kDataLoss) state_.reset();
-    throw;
-  }
+  storage_.store_state(*state_, stored_count_);
   stored_count_ = state_->chain.get_entry_count();
   is_dirty_ = false;
   state_->damage.clear();
@@ -113,7 +117,7 @@ bool LogReplica::append_entries(const proto::LogRequest& request) {
     for (; entry != request.entries().end(); ++entry) chain.append_entry(*entry);
     store_state();
   } catch (const Error&) {
-    if (state_) state_->chain.truncate_entries(index);
+    chain.truncate_entries(index);
     throw;
   }
   return true;

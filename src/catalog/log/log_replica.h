@@ -17,7 +17,8 @@ class LogReplica {
   // Loads the state at the first request. The references must outlive the object.
   LogReplica(LogStorage& storage, Runtime& runtime) : storage_(storage), runtime_(runtime) {}
 
-  // Repeating a request is safe. Throws the storage's errors, and kInvalidArgument for a malformed request.
+  // Repeating a request is safe. Throws the storage's errors, and kInvalidArgument for a malformed request. After
+  // kDataLoss, the next request loads the state again.
   [[nodiscard]] proto::LogReply handle_request(const proto::LogRequest& request);
 
  private:

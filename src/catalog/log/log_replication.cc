@@ -48,6 +48,7 @@ void ReplicatedLog::run_peer(const std::string& node) {
     if (!state->fence_reason.empty()) return;
     count_votes(*state);
     advance_members(*state);
+    start_peers(*state);
     state->progress_signal.notify_waiters();
   }
 }
@@ -63,7 +64,7 @@ Milliseconds ReplicatedLog::get_call_delay(const State& state, const std::string
   }
   if (has_new_round || peer.matched_index < state.chain.get_entry_count()) return Milliseconds(0);
   // Its vote must not expire while the others are missing.
-  return state.needs_quorum() ? peer.request_time + kRoundTimeout / 2 - now : kIdleInterval;
+  return peer.request_time + (state.needs_quorum() ? kRoundTimeout / 2 : heartbeat_interval_) - now;
 }
 
 ReplicatedLog::Call ReplicatedLog::prepare_call(const State& state, const Peer& peer) const {
@@ -97,14 +98,23 @@ void ReplicatedLog::record_reply(State& state, const std::string& node, const Ca
   peer.retry_delay = {};
   peer.request_time = call.start_time;
   peer.answered_round = call.round;
-  if (state.roster.record_reply(node, reply) || !reply.is_accepted()) peer.current_time.reset();
+  peer.reply_delay = now - call.start_time;
+  const bool has_new_id = state.roster.record_reply(node, reply);
+  // A later leader may have moved the log to other relays, which only a recovery asks.
+  if (const proto::EpochEntry& entry = state.get_epoch_entry();
+      has_new_id && state.roster.is_quorum_reduced(entry, QuorumKind::kWrite) &&
+      !std::ranges::includes(list_member_nodes(entry), state.configured_relays)) {
+    throw Error(ErrorCode::kFenced, "{} has lost its replica", describe_log_node(node));
+  }
+  peer.matched_index = reply.is_accepted() ? call.request.previous().index() + call.request.entries_size() : 0;
+  const bool is_current = reply.is_accepted() && peer.matched_index >= call.committed_index;
+  if (has_new_id || !is_current) peer.current_time.reset();
+  if (is_current && !peer.current_time) peer.current_time = now;
   if (reply.is_accepted()) {
-    peer.previous_index = peer.matched_index = call.request.previous().index() + call.request.entries_size();
+    peer.previous_index = peer.matched_index;
     peer.step = 1;
-    if (!peer.current_time && peer.matched_index >= call.committed_index) peer.current_time = now;
     return;
   }
-  peer.matched_index = 0;
   peer.previous_index = std::min(peer.previous_index, reply.last().index());
   if (state.chain.has_position(reply.last())) return;
   peer.previous_index -= std::min(peer.step, peer.previous_index);
@@ -162,6 +172,10 @@ void ReplicatedLog::advance_members(State& state) {
     members = state.requested_relays && std::ranges::all_of(*state.requested_relays, is_ready)
                   ? state.roster.make_members(*state.requested_relays)
                   : state.roster.substitute_members(members);
+    // No quorum protects a single member against its own restore, so the first relay that has caught up joins it.
+    for (const std::string& node : state.list_active_nodes()) {
+      if (members.size() == 1 && node != kJobStoreNode && is_ready(node)) members = state.roster.make_members({node});
+    }
     if (are_members_equal(members, last.new_members())) return state.roster.end_forced_recovery();
     spdlog::info("the catalog log's members change to {}",
                  fmt::join(members | std::views::transform([](const proto::LogMember& member) {

@@ -14,6 +14,7 @@ struct ReplicaState {
   EntryChain chain;
   // See LogMember.
   std::string location;
+  std::uint64_t table_id = 0;
   // Unless empty, describes the damage, and `chain` has the entries before it.
   std::string damage;
 };
@@ -30,8 +31,12 @@ class LogStorage {
   // After an error, either state may be stored. Throws kDataLoss if the storage turns out to lack those entries.
   virtual void store_state(const ReplicaState& state, std::uint64_t kept_count) = 0;
 
-  // Throws kFenced if another process may have written to the storage since load_state.
+  // Throws kFenced if another leader may have written to the storage since load_state, and kDataLoss if the stored
+  // state was removed or replaced.
   virtual void check_ownership() {}
+
+  // See LogMember. Describes what the last call has used.
+  [[nodiscard]] virtual std::string describe_server() { return {}; }
 };
 
 }  // namespace coreset

@@ -23,10 +23,13 @@ std::size_t get_quorum_size(QuorumKind kind, const proto::EpochEntry& entry, con
   return entry.old_members().empty() ? members.size() : get_quorum_size(kind, members.size());
 }
 
+bool is_same_member(const proto::LogMember& left, const proto::LogMember& right) {
+  return left.node() == right.node() && left.replica_id() == right.replica_id() && left.server() == right.server() &&
+         left.table_id() == right.table_id();
+}
+
 bool are_members_equal(const MemberSet& left, const MemberSet& right) {
-  return std::ranges::equal(left, right, [](const proto::LogMember& first, const proto::LogMember& second) {
-    return first.node() == second.node() && first.replica_id() == second.replica_id();
-  });
+  return std::ranges::equal(left, right, is_same_member);
 }
 
 std::set<std::string> list_member_nodes(const proto::EpochEntry& entry) {
@@ -42,6 +45,8 @@ bool ReplicaRoster::record_reply(const std::string& node, const proto::LogReply&
   replica.set_node(node);
   replica.set_replica_id(reply.replica_id());
   replica.set_location(reply.location());
+  replica.set_server(reply.server());
+  replica.set_table_id(reply.table_id());
   return has_changed;
 }
 
@@ -81,11 +86,18 @@ bool ReplicaRoster::has_quorum(const proto::EpochEntry& entry, QuorumKind kind, 
   return has_set_quorum(entry.old_members()) && has_set_quorum(entry.new_members());
 }
 
+bool ReplicaRoster::is_quorum_reduced(const proto::EpochEntry& entry, QuorumKind kind) const {
+  const auto is_reduced = [&](const MemberSet& members) {
+    return members.size() - count_lost_members(entry, members) < get_quorum_size(kind, entry, members);
+  };
+  return is_reduced(entry.old_members()) || is_reduced(entry.new_members());
+}
+
 MemberSet ReplicaRoster::substitute_members(const MemberSet& members) const {
   MemberSet substitutes;
   for (const proto::LogMember& member : members) {
     if (!is_declared_lost(member.node()))
-      *substitutes.Add() = is_replaced(member) ? replicas_.at(member.node()) : member;
+      *substitutes.Add() = replicas_.contains(member.node()) ? replicas_.at(member.node()) : member;
   }
   return substitutes;
 }
@@ -105,9 +117,14 @@ std::vector<std::string> select_default_relays(const std::vector<RelayRegion>& r
     for (const std::string& relay : region.relays) candidates.emplace_back(member_count++, region.is_local, relay);
   }
   std::ranges::sort(candidates);
-  // Four members in four regions recover without any one region. A fifth would only enlarge the recovery quorum.
-  const bool has_four_regions = candidates.size() == 4 && std::get<0>(candidates[2]) == 0;
-  candidates.resize(std::min(candidates.size(), has_four_regions ? 3 : kMaxDefaultRelayCount));
+  candidates.resize(std::min(candidates.size(), kMaxDefaultRelayCount));
+  const auto survives_region_loss = [&](std::size_t relay_count) {
+    const std::size_t max_lost_count = std::get<0>(candidates[relay_count - 1]) + 1;
+    return relay_count + 1 - max_lost_count >= get_quorum_size(QuorumKind::kRecovery, relay_count + 1);
+  };
+  std::size_t relay_count = candidates.size();
+  while (relay_count > 0 && !survives_region_loss(relay_count)) --relay_count;
+  if (relay_count > 0) candidates.resize(relay_count);
   std::vector<std::string> relays;
   relays.reserve(candidates.size());
   for (const auto& [member_count, is_local, relay] : candidates) relays.push_back(relay);

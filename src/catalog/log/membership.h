@@ -21,6 +21,8 @@ enum class QuorumKind : std::uint8_t { kWrite, kRecovery };
 // For one of the sets of `entry`. The quorum of a creation is all members.
 [[nodiscard]] std::size_t get_quorum_size(QuorumKind kind, const proto::EpochEntry& entry, const MemberSet& members);
 
+// Compares the nodes, the IDs and the job store's physical copy.
+[[nodiscard]] bool is_same_member(const proto::LogMember& left, const proto::LogMember& right);
 [[nodiscard]] bool are_members_equal(const MemberSet& left, const MemberSet& right);
 [[nodiscard]] inline bool is_change_in_progress(const proto::EpochEntry& entry) {
   return !are_members_equal(entry.old_members(), entry.new_members());
@@ -51,7 +53,10 @@ class ReplicaRoster {
   // than the members that are not lost.
   [[nodiscard]] bool has_quorum(const proto::EpochEntry& entry, QuorumKind kind, const NodePredicate& has_voted) const;
 
-  // Returns `members` without the nodes that are declared lost, and with the current ID of each other node.
+  // Whether lost members reduce the quorum of a set of `entry`. It then need not overlap the quorum of a later entry.
+  [[nodiscard]] bool is_quorum_reduced(const proto::EpochEntry& entry, QuorumKind kind) const;
+
+  // Returns `members` without the nodes that are declared lost, and with the current replica of each other node.
   [[nodiscard]] MemberSet substitute_members(const MemberSet& members) const;
   // Returns the replicas of the job store and of `relays`, which have all answered.
   [[nodiscard]] MemberSet make_members(const std::vector<std::string>& relays) const;
@@ -68,7 +73,8 @@ struct RelayRegion {
   std::vector<std::string> relays;
 };
 
-// Returns up to five relays, spread so that the loss of a region costs the fewest members.
+// Returns up to five relays, spread so that the loss of a region costs the fewest members. Omits those that would
+// prevent a recovery without one region.
 [[nodiscard]] std::vector<std::string> select_default_relays(const std::vector<RelayRegion>& regions);
 
 }  // namespace coreset

@@ -1,5 +1,6 @@
 #include "catalog/log/replica_round.h"
 
+#include <algorithm>
 #include <vector>
 
 #include "base/error.h"
@@ -23,9 +24,10 @@ struct CallGroup {
 }  // namespace
 
 RoundReplies run_replica_round(LogPeers& peers, Runtime& runtime, const std::set<std::string>& relays,
-                               const proto::LogRequest& request, const std::stop_token& stop_token,
-                               const std::function<bool(const RoundReplies&)>& is_sufficient) {
-  const Milliseconds deadline = runtime.get_monotonic_time() + kRoundTimeout;
+                               const proto::LogRequest& request, Milliseconds timeout,
+                               const std::stop_token& stop_token,
+                               const std::function<Milliseconds(const RoundReplies&)>& get_wait_time) {
+  const Milliseconds deadline = runtime.get_monotonic_time() + timeout;
   Guarded<RoundReplies> arrived;
   arrived.lock()->replies[kJobStoreNode] = peers.call_replica(kJobStoreNode, request, stop_token);
   ChangeSignal signal;
@@ -47,16 +49,17 @@ RoundReplies run_replica_round(LogPeers& peers, Runtime& runtime, const std::set
     }));
   }
   auto round = arrived.lock();
-  while (round->replies.size() + round->errors.size() <= relays.size() && !is_sufficient(*round)) {
-    const Milliseconds timeout = deadline - runtime.get_monotonic_time();
-    if (timeout <= Milliseconds(0)) break;
-    signal.wait_for_change(round, runtime, timeout);
+  const auto count_ended_calls = [&] { return round->replies.size() + round->errors.size() - 1; };
+  for (std::size_t ended_count = count_ended_calls(); ended_count < relays.size(); ended_count = count_ended_calls()) {
+    const Milliseconds wait_time = std::min(get_wait_time(*round), deadline - runtime.get_monotonic_time());
+    if (wait_time > Milliseconds(0)) signal.wait_for_change(round, runtime, wait_time);
+    if (count_ended_calls() == ended_count) break;
   }
   if (stop_token.stop_requested()) throw Error(ErrorCode::kCancelled, "the catalog log's recovery was interrupted");
   RoundReplies result = *round;
   for (const std::string& relay : relays) {
     if (result.replies.contains(relay)) continue;
-    result.errors.try_emplace(relay, fmt::format("no answer within timeout_ms={}", kRoundTimeout.count()));
+    result.errors.try_emplace(relay, fmt::format("no answer within timeout_ms={}", timeout.count()));
   }
   return result;
 }

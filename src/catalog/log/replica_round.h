@@ -15,11 +15,12 @@ struct RoundReplies {
   std::map<std::string, std::string> errors;
 };
 
-// Sends `request` to the job store, whose errors it throws, and then to all `relays` at once. Returns as soon as
-// `is_sufficient` holds or every call has ended, and at the latest after kRoundTimeout; the other relays get an error.
-// Throws kCancelled once `stop_token` is signaled.
+// Sends `request` to the job store, whose errors it throws, and then to all `relays` at once. Returns once every call
+// has ended, once none has ended for the duration that `get_wait_time` returns for the replies so far, and at the
+// latest after `timeout`; the other relays get an error. Throws kCancelled once `stop_token` is signaled.
 [[nodiscard]] RoundReplies run_replica_round(LogPeers& peers, Runtime& runtime, const std::set<std::string>& relays,
-                                             const proto::LogRequest& request, const std::stop_token& stop_token,
-                                             const std::function<bool(const RoundReplies&)>& is_sufficient);
+                                             const proto::LogRequest& request, Milliseconds timeout,
+                                             const std::stop_token& stop_token,
+                                             const std::function<Milliseconds(const RoundReplies&)>& get_wait_time);
 
 }  // namespace coreset

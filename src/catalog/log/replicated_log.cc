@@ -29,14 +29,17 @@ bool ReplicatedLog::State::has_working_quorum(QuorumKind kind) const {
 
 std::set<std::string> ReplicatedLog::State::list_active_nodes() const {
   std::set<std::string> nodes = list_member_nodes(get_epoch_entry());
+  if (nodes.size() == 1) nodes.insert_range(configured_relays);
   if (requested_relays) nodes.insert_range(*requested_relays);
   std::erase_if(nodes, [&](const std::string& node) { return roster.is_declared_lost(node); });
   return nodes;
 }
 
-ReplicatedLog::ReplicatedLog(SealedLog log, std::shared_ptr<LogPeers> peers, Runtime& runtime)
+ReplicatedLog::ReplicatedLog(SealedLog log, std::shared_ptr<LogPeers> peers, Runtime& runtime,
+                             Milliseconds heartbeat_interval)
     : peers_(std::move(peers)),
       runtime_(runtime),
+      heartbeat_interval_(heartbeat_interval),
       epoch_(log.chain.get_epoch_entries().rbegin()->second.epoch()),
       state_(State{std::move(log)}) {
   const auto state = state_.lock();
@@ -68,7 +71,7 @@ void ReplicatedLog::check_fence(const State& state) const {
   throw Error(ErrorCode::kFenced, "the leader of epoch={} cannot use the catalog log: {}", epoch_, state.fence_reason);
 }
 
-void ReplicatedLog::throw_quorum_error(const State& state) const {
+Error ReplicatedLog::make_quorum_error(const State& state) {
   ErrorCode code = ErrorCode::kUnavailable;
   std::string causes;
   for (const std::string& node : state.list_active_nodes()) {
@@ -78,10 +81,14 @@ void ReplicatedLog::throw_quorum_error(const State& state) const {
     causes += fmt::format("; {}: {}", describe_log_node(node), error->what());
   }
   const proto::EpochEntry& entry = state.get_epoch_entry();
-  if (state.has_working_quorum(QuorumKind::kWrite))
-    throw Error(code, "cannot change the catalog log's members{}", causes);
-  throw Error(code, "cannot commit to the catalog log without {} of its {} members{}",
-              get_quorum_size(QuorumKind::kWrite, entry, entry.new_members()), entry.new_members_size(), causes);
+  if (state.has_working_quorum(QuorumKind::kWrite)) return {code, "cannot change the catalog log's members{}", causes};
+  return {code, "cannot commit to the catalog log without {} of its {} members{}",
+          get_quorum_size(QuorumKind::kWrite, entry, entry.new_members()), entry.new_members_size(), causes};
+}
+
+std::string ReplicatedLog::describe_commit_error() const {
+  const auto state = state_.lock();
+  return state->has_working_quorum(QuorumKind::kWrite) ? "" : make_quorum_error(*state).what();
 }
 
 void ReplicatedLog::wait_until(Locked<State>& state, const std::function<bool()>& is_done,
@@ -92,7 +99,7 @@ void ReplicatedLog::wait_until(Locked<State>& state, const std::function<bool()>
     const Milliseconds timeout = deadline - runtime_.get_monotonic_time();
     if (timeout <= Milliseconds(0) &&
         (!state->has_working_quorum(QuorumKind::kWrite) || std::ranges::any_of(required_nodes, is_failing))) {
-      throw_quorum_error(*state);
+      throw make_quorum_error(*state);
     }
     state->progress_signal.wait_for_change(state, runtime_, timeout > Milliseconds(0) ? timeout : kQuorumTimeout);
   }
@@ -126,7 +133,7 @@ proto::LogPosition ReplicatedLog::append_entry(std::string payload) {
   if (state->committed_index < state->chain.get_entry_count() &&
       runtime_.get_monotonic_time() >= state->commit_wait_start_time + kQuorumTimeout &&
       !state->has_working_quorum(QuorumKind::kWrite)) {
-    throw_quorum_error(*state);
+    throw make_quorum_error(*state);
   }
   proto::LogEntry entry;
   entry.set_payload(std::move(payload));
@@ -179,36 +186,51 @@ void ReplicatedLog::change_members(const std::vector<std::string>& relays) {
   state->requested_relays.reset();
 }
 
-void ReplicatedLog::probe_members(Milliseconds timeout) {
-  const Milliseconds deadline = runtime_.get_monotonic_time() + timeout;
+LogStatus ReplicatedLog::probe_members(Milliseconds timeout) {
   auto state = state_.lock();
+  Milliseconds max_reply_delay{0};
+  for (const std::string& node : state->list_active_nodes()) {
+    max_reply_delay = std::max(max_reply_delay, state->peers.at(node).reply_delay);
+  }
+  // The probe may follow a call that is in flight.
+  const Milliseconds deadline = runtime_.get_monotonic_time() + timeout + std::min(2 * max_reply_delay, kRoundTimeout);
+  const std::uint64_t committed_index = state->committed_index;
   const std::uint64_t round = request_round(*state);
   const auto is_pending = [&](const std::string& node) { return state->peers.at(node).finished_round < round; };
   while (state->fence_reason.empty() && std::ranges::any_of(state->list_active_nodes(), is_pending) &&
          runtime_.get_monotonic_time() < deadline) {
     state->progress_signal.wait_for_change(state, runtime_, deadline - runtime_.get_monotonic_time());
   }
+  return make_status(*state, round, committed_index);
 }
 
 LogStatus ReplicatedLog::get_status() const {
   const auto state = state_.lock();
-  LogStatus status{.committed_index = state->committed_index,
-                   .size_bytes = state->chain.get_size_bytes(),
-                   .can_commit = state->has_working_quorum(QuorumKind::kWrite),
-                   .can_recover = state->has_working_quorum(QuorumKind::kRecovery),
-                   .is_repaired = state->is_established()};
-  for (const proto::LogMember& member : state->get_epoch_entry().new_members()) {
-    if (state->roster.is_declared_lost(member.node())) continue;
-    const Peer& peer = state->peers.at(member.node());
-    const bool is_current = !peer.error && peer.current_time && !state->roster.is_replaced(member);
-    status.is_repaired &= is_current && runtime_.get_monotonic_time() >= *peer.current_time + kRoundTimeout;
-    status.members.push_back(
-        {.node = member.node(),
-         .state = peer.error   ? MemberStatus::State::kFailing
-                  : is_current ? MemberStatus::State::kCurrent
-                               : MemberStatus::State::kCatchingUp,
-         .missing_entry_count = state->committed_index - std::min(state->committed_index, peer.matched_index),
-         .error = peer.error ? peer.error->what() : ""});
+  return make_status(*state, 0, state->committed_index);
+}
+
+LogStatus ReplicatedLog::make_status(const State& state, std::uint64_t round, std::uint64_t committed_index) const {
+  const MemberSet& members = state.get_epoch_entry().new_members();
+  LogStatus status{.committed_index = committed_index,
+                   .size_bytes = state.chain.get_size_bytes(),
+                   .can_commit = state.has_working_quorum(QuorumKind::kWrite),
+                   .can_recover = state.has_working_quorum(QuorumKind::kRecovery),
+                   .is_repaired = state.is_established() && state.fence_reason.empty() && members.size() > 1};
+  for (const proto::LogMember& member : members) {
+    if (state.roster.is_declared_lost(member.node())) continue;
+    const Peer& peer = state.peers.at(member.node());
+    MemberStatus& result = status.members.emplace_back(MemberStatus{
+        .node = member.node(), .missing_entry_count = committed_index - std::min(committed_index, peer.matched_index)});
+    const bool has_caught_up =
+        peer.current_time && result.missing_entry_count == 0 && !state.roster.is_replaced(member);
+    if (peer.error || (has_caught_up && peer.answered_round < round)) {
+      result.state = MemberStatus::State::kFailing;
+      result.error = peer.error ? peer.error->what() : "it has not answered the probe";
+    } else if (has_caught_up) {
+      result.state = MemberStatus::State::kCurrent;
+    }
+    status.is_repaired &= result.state == MemberStatus::State::kCurrent && peer.current_time &&
+                          runtime_.get_monotonic_time() >= *peer.current_time + kRoundTimeout;
   }
   return status;
 }

@@ -35,18 +35,18 @@ struct LogStatus {
   // Whether the members that are not failing are a quorum of each kind.
   bool can_commit = false;
   bool can_recover = false;
-  // Every member has been current for kRoundTimeout, so that one may be rolled back again.
+  // There are several members, and each has been current for kRoundTimeout, so that one may be rolled back again.
   bool is_repaired = false;
 };
 
 // The log of one leader. Each member has a task with one call in flight, so a slow member delays no other, and the
-// entries that are queued during a call form the next batch. Sends nothing while every member is current and no caller
-// waits. Thread-safe.
+// entries that are queued during a call form the next batch. A member without other calls gets an empty one after each
+// heartbeat interval, which finds a replica that has lost entries, and a later leader. Thread-safe.
 class ReplicatedLog final : public CatalogLog {
  public:
   // Starts to replicate. Call wait_until_established before any method of CatalogLog. `runtime` must outlive the
   // object.
-  ReplicatedLog(SealedLog log, std::shared_ptr<LogPeers> peers, Runtime& runtime);
+  ReplicatedLog(SealedLog log, std::shared_ptr<LogPeers> peers, Runtime& runtime, Milliseconds heartbeat_interval);
   // Calls stop(), and waits for the calls in flight.
   ~ReplicatedLog() override;
 
@@ -65,9 +65,13 @@ class ReplicatedLog final : public CatalogLog {
   // of them fails, and kConflict during another such call.
   void change_members(const std::vector<std::string>& relays);
 
-  // Calls every member, and waits for their answers for at most `timeout`.
-  void probe_members(Milliseconds timeout);
+  // Calls every member, and waits for `timeout` longer than its last calls took. A member is current if it answers, and
+  // has every entry that was committed before this call.
+  [[nodiscard]] LogStatus probe_members(Milliseconds timeout);
+  // From the last replies.
   [[nodiscard]] LogStatus get_status() const;
+  // Returns why the failing members leave no write quorum, or an empty string.
+  [[nodiscard]] std::string describe_commit_error() const;
 
   [[nodiscard]] std::uint64_t get_epoch() const { return epoch_; }
   // Returns the highest epoch that a replica is known to have promised.
@@ -87,9 +91,10 @@ class ReplicatedLog final : public CatalogLog {
     std::uint64_t matched_index = 0;
     std::uint64_t answered_round = 0;
     Milliseconds request_time = Milliseconds::min();
+    Milliseconds reply_delay{0};
     // Of the last call that has ended, with or without a reply.
     std::uint64_t finished_round = 0;
-    // When it had caught up, unless it has lost an entry or its ID since.
+    // Since when each reply has had one ID, and all entries that were committed before its request.
     std::optional<Milliseconds> current_time;
     // Of the last call.
     std::optional<Error> error;
@@ -114,6 +119,7 @@ class ReplicatedLog final : public CatalogLog {
     // Whether a commit or a confirmation is outstanding.
     [[nodiscard]] bool needs_quorum() const;
     [[nodiscard]] bool has_working_quorum(QuorumKind kind) const;
+    // The members and the candidates: the requested relays, or all relays if the job store is the only member.
     [[nodiscard]] std::set<std::string> list_active_nodes() const;
 
     std::map<std::string, Peer> peers;
@@ -139,7 +145,9 @@ class ReplicatedLog final : public CatalogLog {
   // is among `required_nodes`.
   void wait_until(Locked<State>& state, const std::function<bool()>& is_done,
                   const std::vector<std::string>& required_nodes = {});
-  [[noreturn]] void throw_quorum_error(const State& state) const;
+  [[nodiscard]] static Error make_quorum_error(const State& state);
+  // Requires of each member a reply to `round`, and the entries up to `committed_index`.
+  [[nodiscard]] LogStatus make_status(const State& state, std::uint64_t round, std::uint64_t committed_index) const;
   void check_fence(const State& state) const;
   void fence_log(State& state, std::string reason);
   std::uint64_t request_round(State& state);
@@ -160,6 +168,7 @@ class ReplicatedLog final : public CatalogLog {
 
   const std::shared_ptr<LogPeers> peers_;
   Runtime& runtime_;
+  const Milliseconds heartbeat_interval_;
   const std::uint64_t epoch_;
   std::stop_source stop_source_;
   Guarded<State> state_;

@@ -38,6 +38,7 @@ struct ClusterOptions {
   std::optional<std::size_t> coordinator_count;
   std::optional<std::string> postgresql_url;
   std::optional<double> progress_timeout_seconds;
+  std::optional<double> log_heartbeat_seconds;
   std::optional<std::uint64_t> relay_memory_mib;
   std::optional<std::uint64_t> coordinator_memory_mib;
   std::vector<fs::path> input_roots;
@@ -145,9 +146,11 @@ LocalClusterOptions resolve_options(const ClusterOptions& given) {
   options.failure_domains_per_region = given.failure_domains_per_region.value_or(options.failure_domains_per_region);
   options.coordinator_count = given.coordinator_count.value_or(options.coordinator_count);
   options.postgresql_url = given.postgresql_url.value_or(options.postgresql_url);
-  if (given.progress_timeout_seconds) {
-    options.limits.progress_timeout = Milliseconds(std::llround(*given.progress_timeout_seconds * 1000));
-  }
+  const auto set_duration = [](Milliseconds& duration, std::optional<double> seconds) {
+    if (seconds) duration = Milliseconds(std::llround(*seconds * 1000));
+  };
+  set_duration(options.limits.progress_timeout, given.progress_timeout_seconds);
+  set_duration(options.limits.log_heartbeat_interval, given.log_heartbeat_seconds);
   if (given.relay_memory_mib) options.limits.relay_memory_bytes = *given.relay_memory_mib << 20;
   if (given.coordinator_memory_mib) options.limits.coordinator_memory_bytes = *given.coordinator_memory_mib << 20;
   return options;
@@ -277,6 +280,10 @@ void add_up_options(CLI::App& command, ClusterOptions& options) {
   command
       .add_option("--progress-timeout-seconds", options.progress_timeout_seconds,
                   "Time without progress that fails a call (default: 10)")
+      ->check(CLI::Range(0.1, 3600.0));
+  command
+      .add_option("--log-heartbeat-seconds", options.log_heartbeat_seconds,
+                  "Interval of an idle leader's calls to the catalog log's members (default: 20)")
       ->check(CLI::Range(0.1, 3600.0));
   const CLI::Range memory_range(1, 1 << 30);
   command.add_option("--relay-memory-mib", options.relay_memory_mib, "Memory for jobs on each relay")

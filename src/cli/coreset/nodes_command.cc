@@ -32,6 +32,7 @@ std::string describe_member(const Json& member) {
 std::string_view describe_log(const Json& log) {
   if (!log.at("can_commit")) return "cannot commit, so ingests and new jobs wait";
   if (!log.at("can_recover")) return "commits, but no coordinator could take over or restart";
+  if (log.at("members").size() == 1) return "has no other copy: do not restore the job store from a backup";
   return log.at("is_repaired") ? "is repaired" : "commits, but is not repaired yet: restore no member from a backup";
 }
 

@@ -94,7 +94,10 @@ Json measure_peak_memory(const LocalCluster& cluster) {
 
 ClusterLimits make_local_limits() {
   const auto host_memory_bytes = static_cast<std::uint64_t>(sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE));
-  return {.relay_memory_bytes = host_memory_bytes, .coordinator_memory_bytes = host_memory_bytes};
+  // Nobody replaces a disk of this cluster, and the emulator's count should be the job's alone.
+  return {.relay_memory_bytes = host_memory_bytes,
+          .coordinator_memory_bytes = host_memory_bytes,
+          .log_heartbeat_interval = std::chrono::hours(1)};
 }
 
 // Returns the report of the assign job.

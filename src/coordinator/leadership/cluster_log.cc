@@ -22,6 +22,7 @@ ClusterLog::ClusterLog(const ClusterConfig& config, Database& database, std::uin
                        Runtime& runtime)
     : transport_(transport),
       runtime_(runtime),
+      heartbeat_interval_(config.limits.log_heartbeat_interval),
       options_{.default_relays = list_default_relays(config)},
       tables_(database, epoch, config.job_store.sqlite_path),
       replica_(tables_, runtime) {
@@ -45,7 +46,8 @@ std::shared_ptr<ReplicatedLog> ClusterLog::open_log(LeaderHistory& history,
     tables_.set_epoch(epoch);
     return epoch;
   };
-  auto log = std::make_shared<ReplicatedLog>(seal_log(*this, runtime_, options, history), shared_from_this(), runtime_);
+  auto log = std::make_shared<ReplicatedLog>(seal_log(*this, runtime_, options, history), shared_from_this(), runtime_,
+                                             heartbeat_interval_);
   const std::stop_callback stop_log(stop_token, [&] { log->stop(); });
   const boost::scope::scope_fail record_promise([&] { history.max_promised_epoch = log->get_max_promised_epoch(); });
   log->wait_until_established();

@@ -50,6 +50,7 @@ class ClusterLog final : public LogPeers, public std::enable_shared_from_this<Cl
 
   Transport& transport_;
   Runtime& runtime_;
+  Milliseconds heartbeat_interval_;
   RecoveryOptions options_;
   std::map<std::string, const RegionConfig*> relay_regions_;
   LogTables tables_;

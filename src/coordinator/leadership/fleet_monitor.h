@@ -21,7 +21,7 @@ struct NodeStatus {
 };
 
 // A coordinator's view of the nodes. As its Transport, it observes every call to a relay; it sends probes only on
-// demand, so an idle cluster sends nothing over metered links. Thread-safe.
+// demand, because links are metered. Thread-safe.
 class FleetMonitor final : public Transport {
  public:
   // The references must outlive the object.

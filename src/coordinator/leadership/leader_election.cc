@@ -67,6 +67,7 @@ Leadership LeaderElection::get_leadership() const {
       return leadership;
     leadership.term = state->term;
     leadership.log = state->log;
+    leadership.commit_error = state->log->describe_commit_error();
     leadership.replicas = state->replicas;
   }
   leadership.leader = state->lease.holder;

@@ -26,6 +26,8 @@ struct Leadership {
   std::string store_error;
   // Why this coordinator holds the lease, but has not recovered the catalog log.
   std::string log_error;
+  // Why this leader's log cannot commit. It still serves results.
+  std::string commit_error;
 };
 
 // Keeps trying to acquire the job store's lease and renews it. While it holds the lease, it recovers the catalog log

@@ -35,8 +35,7 @@ Json list_warnings(const ClusterConfig& config, const LogStatus& status) {
 }  // namespace
 
 Json probe_catalog_log(const ClusterConfig& config, ReplicatedLog& log) {
-  log.probe_members(kProbeTimeout);
-  const LogStatus status = log.get_status();
+  const LogStatus status = log.probe_members(kProbeTimeout);
   Json members = Json::array();
   for (const MemberStatus& member : status.members) {
     members.push_back({{"relay", encode_name(member.node)},

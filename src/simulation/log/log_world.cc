@@ -12,13 +12,19 @@ constexpr Milliseconds kMaxRepetitionDelay{60'000};
 }  // namespace
 
 ReplicaState LogNode::load_state() {
+  is_disk_replaced = false;
   ReplicaState state = disk;
   state.location = location;
   if (disk.location != location) state.replica_id = 0;
   return state;
 }
 
+void LogNode::check_ownership() {
+  if (is_disk_replaced) throw Error(ErrorCode::kDataLoss, "the disk was replaced");
+}
+
 void LogNode::store_state(const ReplicaState& state, std::uint64_t kept_count) {
+  check_ownership();
   if (is_full) throw Error(ErrorCode::kResourceExhausted, "the disk is full");
   disk.replica_id = state.replica_id;
   disk.promised_epoch = state.promised_epoch;
@@ -36,7 +42,10 @@ class LogWorld::Peers final : public LogPeers {
   proto::LogReply call_replica(const std::string& node, const proto::LogRequest& request,
                                std::stop_token stop_token) override {
     if (leader_.unreachable_relays.contains(node)) throw Error(ErrorCode::kUnavailable, "the link is cut");
-    return world_.call_node(node == kJobStoreNode ? leader_.store : node, request, stop_token);
+    if (leader_.on_step) leader_.on_step();
+    proto::LogReply reply = world_.call_node(node == kJobStoreNode ? leader_.store : node, request, stop_token);
+    if (leader_.on_step) leader_.on_step();
+    return reply;
   }
 
  private:
@@ -51,9 +60,10 @@ LogWorld::LogWorld(std::uint64_t seed, LogWorldOptions options)
       runtime_(std::make_shared<Process>(scheduler_, node_config_, nullptr)) {
   for (std::size_t index = 0; index < options.relay_count; ++index) {
     replace_disk(relays_.emplace_back(fmt::format("r{}", index)), {});
+    if (index < options.member_relay_count) default_relays_.push_back(relays_.back());
   }
   for (const char* store : {"s0", "s1"}) {
-    nodes_[store].location = store;
+    nodes_[store].location = nodes_[store].server = store;
     replace_disk(store, {});
   }
 }
@@ -79,6 +89,16 @@ void LogWorld::erase_disk(const std::string& name) {
   const LogNode& node = nodes_.at(name);
   const bool keeps_id = options_.missing_rule == MissingRule::kReplicaId;
   replace_disk(name, {.replica_id = keeps_id ? node.disk.replica_id : 0, .location = node.location});
+}
+
+void LogWorld::replace_disk_online(const std::string& name, ReplicaState disk) {
+  nodes_.at(name).disk = std::move(disk);
+  nodes_.at(name).is_disk_replaced = true;
+}
+
+void LogWorld::clone_store(const std::string& source, const std::string& target) {
+  nodes_.at(target).location = nodes_.at(source).location;
+  replace_disk(target, nodes_.at(source).disk);
 }
 
 proto::LogReply LogWorld::deliver_request(LogNode& node, const proto::LogRequest& request) {
@@ -154,17 +174,17 @@ void LogWorld::open_log(Leader& leader, const std::optional<ForcedRecovery>& for
   leader.log.reset();
   const auto peers = std::make_shared<Peers>(*this, leader);
   // No clock separates the epochs, so the leaders of two job stores often take the same one.
+  const std::uint64_t lease_epoch = nodes_.at(leader.store).lease_epoch;
   const auto acquire_epoch = [&](std::uint64_t min_epoch) {
     std::uint64_t& epoch = nodes_.at(leader.store).lease_epoch;
+    if (leader.checks_lease && epoch != lease_epoch) throw Error(ErrorCode::kFenced, "the lease was lost");
     return epoch = std::max(epoch + 1, min_epoch);
   };
   const RecoveryOptions options{
-      .relays = relays_,
-      .default_relays = {relays_.begin(), relays_.begin() + static_cast<std::ptrdiff_t>(options_.member_relay_count)},
-      .forced = forced,
-      .acquire_epoch = acquire_epoch};
+      .relays = relays_, .default_relays = default_relays_, .forced = forced, .acquire_epoch = acquire_epoch};
   const std::vector<proto::LogPosition> commits = commits_;
-  leader.log = std::make_shared<ReplicatedLog>(seal_log(*peers, *runtime_, options, leader.history), peers, *runtime_);
+  leader.log = std::make_shared<ReplicatedLog>(seal_log(*peers, *runtime_, options, leader.history), peers, *runtime_,
+                                               kSimulatedHeartbeatInterval);
   leader.log->wait_until_established();
   check_commits(*leader.log, commits, "a recovery");
   leader.log->replay_entries([&](std::uint64_t index, std::string_view payload) { record_commit(index, payload); });

@@ -28,9 +28,14 @@ enum class MissingRule : std::uint8_t {
 struct LogNode final : LogStorage {
   ReplicaState load_state() override;
   void store_state(const ReplicaState& state, std::uint64_t kept_count) override;
+  void check_ownership() override;
+  std::string describe_server() override { return server; }
 
   std::string location;
+  std::string server;
   ReplicaState disk;
+  // Since the replica has loaded it.
+  bool is_disk_replaced = false;
   std::optional<LogReplica> replica;
   bool is_reachable = true;
   bool is_full = false;
@@ -40,6 +45,8 @@ struct LogNode final : LogStorage {
   std::uint64_t max_request_bytes = 0;
   std::uint64_t request_count = 0;
 };
+
+inline constexpr Milliseconds kSimulatedHeartbeatInterval{20'000};
 
 struct LogWorldOptions {
   std::size_t relay_count = 3;
@@ -59,6 +66,10 @@ class LogWorld {
     std::string store;
     // By this coordinator alone.
     std::set<std::string> unreachable_relays;
+    // Runs before each request is sent and before each reply is handled, and may block to pause the process.
+    std::function<void()> on_step;
+    // Otherwise, it takes an epoch even if another coordinator has taken one during its recovery.
+    bool checks_lease = false;
     LeaderHistory history;
     std::shared_ptr<ReplicatedLog> log;
   };
@@ -72,11 +83,17 @@ class LogWorld {
   [[nodiscard]] Runtime& get_runtime() { return *runtime_; }
   [[nodiscard]] LogNode& get_node(const std::string& name) { return nodes_.at(name); }
   [[nodiscard]] const std::vector<std::string>& get_relays() const { return relays_; }
+  // As a change of the configuration does.
+  void set_default_relays(std::vector<std::string> relays) { default_relays_ = std::move(relays); }
   void set_fault_probability(double probability) { options_.fault_probability = probability; }
 
   // Restarts the node on that disk.
   void replace_disk(const std::string& name, ReplicaState disk);
   void erase_disk(const std::string& name);
+  // Without a restart.
+  void replace_disk_online(const std::string& name, ReplicaState disk);
+  // Gives `target` the disk and the location of `source`, as a base backup does. Each keeps its server.
+  void clone_store(const std::string& source, const std::string& target);
 
   // These throw the log's errors, and record what contradicts an earlier commit.
   void open_log(Leader& leader, const std::optional<ForcedRecovery>& forced = {});
@@ -107,6 +124,7 @@ class LogWorld {
   NodeConfig node_config_;
   std::shared_ptr<Process> runtime_;
   std::vector<std::string> relays_;
+  std::vector<std::string> default_relays_;
   std::map<std::string, LogNode> nodes_;
   std::uint64_t payload_count_ = 0;
   // What leaders have reported as committed, and what they have acknowledged.

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <boost/scope/scope_exit.hpp>
 #include <cstdlib>
 
 #include "simulation/log/log_world.h"
@@ -17,12 +18,15 @@ struct Scenario {
   LogWorldOptions world;
   bool has_two_stores = false;
   bool changes_members = false;
+  // The host of a relay that has left the members may get an empty disk at any time.
+  bool erases_former_members = false;
   bool erases_disks = false;
   bool rolls_back_disks = true;
   // Operators declare relays lost that only look so, and that still answer other leaders.
   bool forces_recoveries = false;
   // Beyond the fault limit: rolls a replica back while another is unrepaired.
   bool ignores_repair = false;
+  bool has_idle_leaders = false;
 };
 
 void PrintTo(const Scenario& scenario, std::ostream* stream) { *stream << scenario.name; }
@@ -78,10 +82,14 @@ class Schedule {
     if (draw_index(5) == 0) leader.unreachable_relays.insert(draw_relay());
     if (draw_index(5) == 0) leader.unreachable_relays.clear();
     sleep_randomly(Milliseconds(draw_index(2) == 0 ? 100 : 5000));
+    if (scenario_.has_idle_leaders && draw_index(4) == 0) sleep_randomly(3 * kSimulatedHeartbeatInterval);
     const std::size_t operation = draw_index(8);
     if (operation == 0 && scenario_.changes_members) {
-      std::vector<std::string> relays(1 + draw_index(5));
+      // Small sets are those whose recovery omits an empty member.
+      std::vector<std::string> relays(1 + draw_index(scenario_.erases_former_members ? 2 : 5));
       std::ranges::generate(relays, [&] { return draw_relay(); });
+      ++change_count_;
+      const boost::scope::scope_exit end_change([&] { --change_count_; });
       log.change_members(relays);
     } else if (operation <= 2) {
       world_.confirm_leadership(log);
@@ -97,8 +105,17 @@ class Schedule {
     if (!unrepaired_time_) return true;
     const std::shared_ptr<ReplicatedLog> log = logs_.empty() ? nullptr : logs_.back().lock();
     if (!log || world_.get_scheduler().get_time() < *unrepaired_time_ + kRoundTimeout) return false;
-    log->probe_members(2 * kRoundTimeout);
-    return !log->is_fenced() && log->get_status().is_repaired;
+    return log->probe_members(2 * kRoundTimeout).is_repaired && !log->is_fenced();
+  }
+
+  void erase_former_members() {
+    const std::shared_ptr<ReplicatedLog> log = logs_.empty() ? nullptr : logs_.back().lock();
+    if (!log) return;
+    const LogStatus status = log->probe_members(2 * kRoundTimeout);
+    if (!status.is_repaired || log->is_fenced() || change_count_ > 0) return;
+    for (const std::string& relay : world_.get_relays()) {
+      if (!std::ranges::contains(log->get_status().members, relay, &MemberStatus::node)) world_.erase_disk(relay);
+    }
   }
 
   void inject_fault() {
@@ -107,6 +124,7 @@ class Schedule {
         draw_index(4) == 0 ? fmt::format("s{}", draw_index(scenario_.has_two_stores ? 2 : 1)) : draw_relay();
     LogNode& node = world_.get_node(name);
     const std::size_t fault = draw_index(10);
+    if (scenario_.erases_former_members) erase_former_members();
     if (fault < 3) {
       node.is_reachable = false;
     } else if (fault < 6) {
@@ -169,6 +187,8 @@ class Schedule {
   std::map<std::string, std::vector<ReplicaState>> backups_;
   std::optional<Milliseconds> unrepaired_time_;
   std::size_t rollback_count_ = 0;
+  // Running calls of change_members.
+  std::size_t change_count_ = 0;
 };
 
 std::uint64_t get_seed_count() {
@@ -216,22 +236,27 @@ LogWorldOptions make_members(std::size_t relay_count, MissingRule missing_rule =
 
 INSTANTIATE_TEST_SUITE_P(
     Log, SafeScheduleTest,
-    testing::Values(Scenario{"TwoMembers", make_members(1)}, Scenario{"ThreeMembers", make_members(2)},
-                    Scenario{"FourMembers", make_members(3)}, Scenario{"FiveMembers", make_members(4)},
-                    Scenario{"SixMembers", make_members(5)},
-                    Scenario{.name = "TwoMembersErased", .world = make_members(1), .erases_disks = true},
-                    Scenario{.name = "ThreeMembersErased", .world = make_members(2), .erases_disks = true},
-                    Scenario{.name = "FourMembersErased", .world = make_members(3), .erases_disks = true},
-                    Scenario{.name = "FourMembersTwoStores", .world = make_members(3), .has_two_stores = true},
-                    Scenario{.name = "ThreeMembersTwoStores",
-                             .world = make_members(2),
-                             .has_two_stores = true,
-                             .rolls_back_disks = false},
-                    Scenario{.name = "ChangingMembers", .world = {.relay_count = 6}, .changes_members = true},
-                    Scenario{.name = "LostMembers",
-                             .world = make_members(3),
-                             .rolls_back_disks = false,
-                             .forces_recoveries = true}),
+    testing::Values(
+        Scenario{"TwoMembers", make_members(1)}, Scenario{"ThreeMembers", make_members(2)},
+        Scenario{"FourMembers", make_members(3)}, Scenario{"FiveMembers", make_members(4)},
+        Scenario{"SixMembers", make_members(5)},
+        Scenario{.name = "TwoMembersErased", .world = make_members(1), .erases_disks = true},
+        Scenario{.name = "ThreeMembersErased", .world = make_members(2), .erases_disks = true},
+        Scenario{.name = "FourMembersErased", .world = make_members(3), .erases_disks = true},
+        Scenario{.name = "FourMembersTwoStores", .world = make_members(3), .has_two_stores = true},
+        Scenario{.name = "ThreeMembersTwoStores",
+                 .world = make_members(2),
+                 .has_two_stores = true,
+                 .rolls_back_disks = false},
+        Scenario{.name = "ChangingMembers", .world = {.relay_count = 6}, .changes_members = true},
+        Scenario{.name = "FormerMembersErased",
+                 .world = {.relay_count = 3, .member_relay_count = 1},
+                 .changes_members = true,
+                 .erases_former_members = true,
+                 .has_idle_leaders = true},
+        Scenario{.name = "IdleLeaders", .world = make_members(3), .erases_disks = true, .has_idle_leaders = true},
+        Scenario{
+            .name = "LostMembers", .world = make_members(3), .rolls_back_disks = false, .forces_recoveries = true}),
     testing::PrintToStringParamName());
 
 INSTANTIATE_TEST_SUITE_P(

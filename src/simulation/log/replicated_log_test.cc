@@ -1,30 +1,12 @@
 #include <gmock/gmock.h>
-#include <spdlog/spdlog.h>
 
 #include "job_store/testing/error_matchers.h"
-#include "simulation/log/log_world.h"
+#include "simulation/log/leader_script.h"
 
 namespace coreset {
 namespace {
 
 using testing::ElementsAre;
-
-// Runs `script` with a leader of the job store s0 and of `relay_count` members, which are all current.
-void run_leader(std::size_t relay_count, const std::function<void(LogWorld&, LogWorld::Leader&)>& script,
-                std::size_t spare_relay_count = 0) {
-  spdlog::set_level(spdlog::level::off);
-  for (std::uint64_t seed = 0; seed < 10; ++seed) {
-    LogWorld world(seed, {.relay_count = relay_count + spare_relay_count, .member_relay_count = relay_count});
-    world.run_script([&] {
-      LogWorld::Leader leader{.store = "s0"};
-      world.open_log(leader);
-      world.commit_entry(*leader.log);
-      world.get_scheduler().sleep_for(Milliseconds(1000));
-      script(world, leader);
-    });
-    ASSERT_EQ(world.get_violation(), "");
-  }
-}
 
 TEST(ReplicatedLogTest, SlowMemberDelaysNeitherCommitNorRecovery) {
   run_leader(3, [](LogWorld& world, LogWorld::Leader& leader) {
@@ -37,12 +19,15 @@ TEST(ReplicatedLogTest, SlowMemberDelaysNeitherCommitNorRecovery) {
   });
 }
 
-TEST(ReplicatedLogTest, ConcurrentEntriesShareRequestsAndAnIdleLogSendsNone) {
+TEST(ReplicatedLogTest, ConcurrentEntriesShareRequestsAndAnIdleLogSendsOnlyHeartbeats) {
   run_leader(3, [](LogWorld& world, LogWorld::Leader& leader) {
     const std::uint64_t start_count = world.get_node("r0").request_count;
     run_concurrently(world.get_runtime(), 100, 100, [&](std::size_t) { world.commit_entry(*leader.log); });
-    world.get_scheduler().sleep_for(std::chrono::hours(3));
-    EXPECT_LE(world.get_node("r0").request_count - start_count, 2);
+    world.get_scheduler().sleep_for(kSimulatedHeartbeatInterval / 2);
+    const std::uint64_t commit_count = world.get_node("r0").request_count;
+    EXPECT_LE(commit_count - start_count, 2);
+    world.get_scheduler().sleep_for(100 * kSimulatedHeartbeatInterval);
+    EXPECT_EQ(world.get_node("r0").request_count - commit_count, 100);
   });
 }
 
@@ -103,8 +88,8 @@ TEST(ReplicatedLogTest, DeposedLeaderCannotConfirmAndThenStandsBy) {
 
 TEST(ReplicatedLogTest, LeaderStandsByForACopyOfItsStoreThatKeptTheId) {
   run_leader(3, [](LogWorld& world, LogWorld::Leader& leader) {
-    world.get_node("s1").location = "s0";
-    world.replace_disk("s1", world.get_node("s0").disk);
+    world.clone_store("s0", "s1");
+    world.get_node("s1").server = "s0";
     LogWorld::Leader copy{.store = "s1"};
     world.open_log(copy);
     EXPECT_THAT([&] { world.open_log(leader); }, throws_error(ErrorCode::kConflict, "a copy of its job store"));
@@ -227,6 +212,24 @@ TEST(MembershipTest, DefaultMembersFollowTheManualsTable) {
   EXPECT_THAT(count_default_relays(3, 2), ElementsAre(1, 2, 2));
   EXPECT_THAT(count_default_relays(4, 2), ElementsAre(0, 2, 2, 1));
   EXPECT_THAT(count_default_relays(7, 2), ElementsAre(0, 1, 1, 1, 1, 1, 0));
+}
+
+TEST(MembershipTest, DefaultMembersOfFourRegionsRecoverWithoutAnyOne) {
+  for (std::size_t layout = 0; layout < 81; ++layout) {
+    std::vector<RelayRegion> regions(4);
+    regions[0].is_local = true;
+    for (std::size_t index = 0, digits = layout; index < regions.size(); ++index, digits /= 3) {
+      while (regions[index].relays.size() <= digits % 3) {
+        regions[index].relays.push_back(fmt::format("{} {}", index, regions[index].relays.size()));
+      }
+    }
+    const std::vector<std::string> relays = select_default_relays(regions);
+    std::vector<std::size_t> member_counts{1, 0, 0, 0};
+    for (const std::string& relay : relays) ++member_counts[std::stoul(relay)];
+    EXPECT_GE(relays.size() + 1 - std::ranges::max(member_counts),
+              get_quorum_size(QuorumKind::kRecovery, relays.size() + 1))
+        << "layout=" << layout;
+  }
 }
 
 }  // namespace
