@@ -1,7 +1,8 @@
 // Random histories of one site with three holders, against the production state machine.
 //
 // The faults are killed commands, delayed and repeated requests, lost replies, leaders that fail before or after a
-// commit, and rollbacks of disks. The oracle reads only the log's entries and the clients' intents.
+// commit, and rollbacks of disks. Operations have attempts at any holder, also after their cancellation. The oracle
+// reads only the log's entries and the clients' intents.
 #include <gtest/gtest.h>
 
 #include <generator>
@@ -13,6 +14,7 @@
 #include "base/message.h"
 #include "catalog/catalog_leader.h"
 #include "catalog/commands/catalog_plans.h"
+#include "catalog/commands/operation_plans.h"
 #include "catalog/state/catalog_queries.h"
 #include "catalog/state/partition_contents.h"
 #include "catalog/testing/memory_log.h"
@@ -22,7 +24,7 @@ namespace coreset {
 namespace {
 
 constexpr std::size_t kHolderCount = 3;
-constexpr std::size_t kStepCount = 400;
+constexpr std::size_t kStepCount = 440;
 constexpr std::string_view kAppendName = "+";
 
 // Maps names to rows.
@@ -34,6 +36,8 @@ using Process = std::generator<bool, void, std::allocator<std::byte>>;
 struct Intent {
   Contents puts;
   std::set<std::string> drops;
+  // Only an operation can run such a drop.
+  std::string drop_before;
   bool is_replacement = false;
   bool is_purge = false;
   std::string key;
@@ -42,7 +46,8 @@ struct Intent {
 
   [[nodiscard]] bool is_append() const { return puts.contains(std::string(kAppendName)); }
   [[nodiscard]] bool covers_name(const std::string& name) const {
-    return is_replacement || puts.contains(name) || drops.contains(name);
+    return is_replacement || puts.contains(name) || drops.contains(name) ||
+           (!name.starts_with(kAppendName) && name < drop_before);
   }
 };
 
@@ -89,6 +94,14 @@ class History {
     std::size_t intent_index = 0;
     // Of the log when the command had its base.
     std::uint64_t base_index = 0;
+    std::string operation_id;
+  };
+  // As the log's entries have it.
+  struct Operation {
+    std::uint64_t start_index = 0;
+    bool has_ended = false;
+    // The rows that its command has added and removed, once it has changed the catalog.
+    std::optional<std::pair<std::size_t, std::size_t>> row_counts;
   };
   struct Acknowledgment {
     std::size_t intent_index = 0;
@@ -200,25 +213,27 @@ class History {
     co_yield std::ranges::elements_of(synchronize_holder(holder, reply));
   }
 
-  proto::Command make_command(std::size_t intent_index, std::uint64_t base_index) {
+  proto::Command make_command(std::size_t intent_index, std::uint64_t base_index, const std::string& operation_id) {
     const Intent& intent = intents_[intent_index];
     proto::Command command;
     command.set_command_id(compute_digest(std::to_string(++last_identifier_)));
     command.set_base_index(base_index);
     if (intent.if_version) command.set_if_version(*intent.if_version);
     command.set_key(intent.key);
+    command.set_operation_id(operation_id);
+    command.set_drop_before(intent.drop_before);
     command.mutable_drops()->Assign(intent.drops.begin(), intent.drops.end());
     command.set_is_append(intent.is_append());
     command.set_is_replacement(intent.is_replacement);
     command.set_is_purge(intent.is_purge);
     if (!intent.puts.empty()) *command.mutable_schema() = make_test_schema();
-    invocations_[command.command_id()] = {intent_index, base_index};
+    invocations_[command.command_id()] = {intent_index, base_index, operation_id};
     return command;
   }
 
-  Process run_command(std::size_t intent_index, std::size_t holder) {
+  Process run_command(std::size_t intent_index, std::size_t holder, std::string operation_id = {}) {
     const Intent intent = intents_[intent_index];
-    const std::uint64_t start_index = get_index();
+    const std::uint64_t start_index = operation_id.empty() ? get_index() : operations_.at(operation_id).start_index;
     Disk& disk = disks_[holder];
     std::optional<proto::CatalogReply> reply;
     co_yield std::ranges::elements_of(intent.puts.empty() ? send_request(holder, {}, reply)
@@ -244,7 +259,7 @@ class History {
         disk.objects.insert(std::move(renamed));
       }
       request = intent.puts.empty() ? proto::CatalogRequest() : make_request(holder);
-      *request.mutable_command() = make_command(intent_index, base_index);
+      *request.mutable_command() = make_command(intent_index, base_index, operation_id);
       for (const ObjectId object_id : object_ids) {
         const StoredObject& object = disk.objects.at(object_id);
         proto::PartitionPut& put = *request.mutable_command()->add_puts();
@@ -261,6 +276,29 @@ class History {
       disk.acknowledged_objects.insert_range(object_ids);
     }
     observe_acknowledgment(intent_index, start_index, reply->position().index());
+    if (operation_id.empty()) co_return;
+    co_yield true;
+    proto::SiteStatus status;
+    status.set_state(proto::SiteStatus::STATE_DONE);
+    try_commit_entry(
+        [&](const auto& state) { return plan_operation_results(state, operation_id, {{"s", status}}, 1); });
+  }
+
+  void try_commit_entry(const CatalogLeader::Planner& plan) {
+    try {
+      try_call_leader([&] { leader_->commit_entry(plan); });
+    } catch (const Error&) {
+      ++counts_["refusals"];
+    }
+  }
+
+  void start_operation(std::size_t intent_index) {
+    proto::OperationRecord record;
+    record.set_operation_id(std::to_string(++last_identifier_));
+    record.mutable_parameters()->set_dataset("d");
+    record.add_sites()->set_name("s");
+    operation_intents_[record.operation_id()] = intent_index;
+    try_commit_entry([&](const auto& state) { return plan_operation_start(state, make_logged_record(record)); });
   }
 
   // Selects the current partitions, or those of an earlier job.
@@ -325,6 +363,7 @@ class History {
       states_.push_back(states_.back());
       const auto entry = parse_message<proto::CatalogEntry>(payload);
       for (const proto::SiteChange& change : entry.site_changes()) observe_site_change(change);
+      for (const proto::OperationChange& change : entry.operation_changes()) observe_operation_change(index, change);
       for (const proto::JobChange& change : entry.job_changes()) {
         pins_.erase(change.job_id());
         for (const proto::SitePin& pin : change.pins()) {
@@ -332,6 +371,16 @@ class History {
         }
       }
     });
+  }
+
+  void observe_operation_change(std::uint64_t index, const proto::OperationChange& change) {
+    if (change.has_start()) {
+      operations_[change.start().operation_id()] = {.start_index = index};
+      return;
+    }
+    Operation& operation = operations_.at(change.operation_id());
+    check_invariant(!std::exchange(operation.has_ended, true), "an operation ended twice");
+    ++counts_[change.is_cancelled() ? "cancelled operations" : "finished operations"];
   }
 
   void observe_site_change(const proto::SiteChange& change) {
@@ -343,7 +392,10 @@ class History {
                       "I8 a deleted object was bound");
     }
     for (const proto::PartitionRemoval& removal : change.removals()) current_.erase(removal.number());
-    for (const proto::CatalogPartition& added : change.added_partitions()) current_.insert(added.number());
+    for (const proto::CatalogPartition& added : change.added_partitions()) {
+      current_.insert(added.number());
+      row_counts_[added.number()] = added.row_count();
+    }
     purged_.insert_range(change.purged_partitions());
     for (const auto& [object_id, number] : bindings_) {
       if (number != 0 && !current_.contains(number)) removed_objects_.insert(object_id);
@@ -352,7 +404,8 @@ class History {
     committed_commands_.insert(change.command().command_id());
     if (change.added_partitions().empty() && change.removals().empty() && change.purged_partitions().empty()) return;
 
-    const Invocation invocation = invocations_.at(change.command().command_id());
+    Invocation invocation = invocations_.at(change.command().command_id());
+    if (!invocation.operation_id.empty()) invocation.base_index = observe_operation_command(invocation, change);
     const Intent& intent = intents_[invocation.intent_index];
     check_invariant(effective_intents_.insert(invocation.intent_index).second,
                     "I2 a retry changed the catalog after its command had succeeded");
@@ -375,6 +428,17 @@ class History {
       }
     }
     for (const proto::CatalogPartition& added : change.added_partitions()) observe_addition(intent, added);
+  }
+
+  // Returns the command's base.
+  std::uint64_t observe_operation_command(const Invocation& invocation, const proto::SiteChange& change) {
+    Operation& operation = operations_.at(invocation.operation_id);
+    check_invariant(!operation.has_ended, "a command changed the catalog after its operation had ended");
+    check_invariant(!operation.row_counts, "an operation changed the catalog twice");
+    auto& [added_count, removed_count] = operation.row_counts.emplace();
+    for (const proto::CatalogPartition& added : change.added_partitions()) added_count += added.row_count();
+    for (const proto::PartitionRemoval& removal : change.removals()) removed_count += row_counts_.at(removal.number());
+    return operation.start_index;
   }
 
   void observe_addition(const Intent& intent, const proto::CatalogPartition& added) {
@@ -473,6 +537,10 @@ class History {
     }
     intent.is_replacement = !is_drop && !intent.is_append() && draw_percent(20);
     intent.is_purge = !intent.is_append() && draw_percent(15);
+    if (is_drop && !intent.is_purge && draw_percent(30)) {
+      intent.drops.clear();
+      intent.drop_before = draw_percent(50) ? "b" : "c";
+    }
     if (draw_percent(50)) intent.key = std::to_string(++last_identifier_);
     if (draw_percent(40)) intent.if_version = get_site_version();
     intents_.push_back(intent);
@@ -491,9 +559,15 @@ class History {
     if (started->second.position == started->second.process.end()) processes_.erase(started);
   }
 
-  void start_command(std::size_t intent_index, std::size_t holder) {
+  void start_attempt(std::size_t intent_index, std::size_t holder, const std::string& operation_id) {
     start_process(intents_[intent_index].puts.empty() ? ++last_identifier_ : holder,
-                  [&] { return run_command(intent_index, holder); });
+                  [&] { return run_command(intent_index, holder, operation_id); });
+  }
+
+  void start_command(std::size_t intent_index, std::size_t holder) {
+    const Intent& intent = intents_[intent_index];
+    if (!intent.drop_before.empty() || (!intent.is_purge && draw_percent(30))) return start_operation(intent_index);
+    start_attempt(intent_index, holder, {});
   }
 
   void roll_back_log() {
@@ -505,6 +579,7 @@ class History {
     pins_.clear();
     committed_commands_.clear();
     done_jobs_.clear();
+    operations_.clear();
     start_leader();
   }
 
@@ -513,7 +588,7 @@ class History {
     const auto draw_entry = [&](auto& entries) {
       return std::next(entries.begin(), static_cast<std::ptrdiff_t>(draw_index(entries.size())));
     };
-    std::size_t choice = draw_index(200);
+    std::size_t choice = draw_index(220);
     const auto is_chosen = [&](std::size_t weight) { return std::exchange(choice, choice - weight) < weight; };
     if (is_chosen(140) && !processes_.empty()) {
       const auto running = draw_entry(processes_);
@@ -522,6 +597,16 @@ class History {
       start_command(create_intent(), holder);
     } else if (is_chosen(12) && !intents_.empty()) {
       start_command(draw_index(intents_.size()), holder);
+    } else if (is_chosen(20) && !operations_.empty()) {
+      // Mostly a running one.
+      auto operation = draw_entry(operations_);
+      for (int draw = 0; draw < 3 && operation->second.has_ended; ++draw) operation = draw_entry(operations_);
+      const std::string operation_id = operation->first;
+      if (draw_percent(20)) {
+        try_commit_entry([&](const auto& state) { return plan_operation_cancellation(state, operation_id, 1); });
+      } else {
+        start_attempt(operation_intents_.at(operation_id), holder, operation_id);
+      }
     } else if (is_chosen(4) && !processes_.empty()) {
       processes_.erase(draw_entry(processes_));
     } else if (is_chosen(6) && !delayed_requests_.empty()) {
@@ -578,6 +663,11 @@ class History {
     run_process(run_job(std::nullopt));
     EXPECT_EQ(done_jobs_.size(), job_count + 1);
     const auto state = leader_->read_state();
+    for (const auto& [operation_id, operation] : operations_) {
+      const proto::SiteStatus& status = get_operation_record(*state, operation_id).sites(0).status();
+      EXPECT_EQ(std::pair(status.added_row_count(), status.removed_row_count()),
+                operation.row_counts.value_or(std::pair<std::size_t, std::size_t>()));
+    }
     const SiteState& site = *state->find_site("d", "s");
     EXPECT_EQ(list_holders(site, site.list_current_partitions()), expected_holders);
     EXPECT_TRUE(std::ranges::none_of(site.holders | std::views::values, &HolderRecord::needs_synchronization));
@@ -594,6 +684,7 @@ class History {
   std::array<Disk, kHolderCount> disks_;
   std::array<std::vector<Disk>, kHolderCount> backups_;
   std::vector<Intent> intents_;
+  std::map<std::string, std::size_t> operation_intents_;
   std::vector<std::pair<std::size_t, proto::CatalogRequest>> delayed_requests_;
   std::map<std::string, std::pair<proto::SiteVersion, Contents>> done_jobs_;
 
@@ -601,6 +692,8 @@ class History {
   // Element i is the expected contents after entry i.
   std::vector<Contents> states_{1};
   std::map<std::string, Invocation> invocations_;
+  std::map<std::string, Operation> operations_;
+  std::map<PartitionNumber, std::size_t> row_counts_;
   std::map<std::string, std::string> rows_by_digest_;
   std::map<ObjectId, PartitionNumber> bindings_;
   std::set<PartitionNumber> current_;
@@ -629,7 +722,8 @@ void run_histories(bool has_total_rollbacks) {
     SCOPED_TRACE(fmt::format("seed={}", seed));
     History(seed, has_total_rollbacks, counts).run_steps();
   }
-  for (const char* name : {"acknowledged commands", "refusals", "done jobs", "deleted objects"}) {
+  for (const char* name : {"acknowledged commands", "refusals", "done jobs", "deleted objects", "cancelled operations",
+                           "finished operations"}) {
     EXPECT_GT(counts[name], kHistoryCount) << name;
   }
 }

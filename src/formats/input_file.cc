@@ -3,6 +3,7 @@
 #include <fcntl.h>
 
 #include <algorithm>
+#include <atomic>
 #include <cstring>
 #include <system_error>
 #include <utility>
@@ -11,6 +12,15 @@
 #include "base/object_uri.h"
 
 namespace coreset {
+namespace {
+
+std::atomic<ErrorCode> truncation_code = ErrorCode::kInvalidArgument;
+
+}  // namespace
+
+ErrorCode get_truncation_code() { return truncation_code; }
+
+void expect_unfinished_files() { truncation_code = ErrorCode::kUnavailable; }
 
 InputFile::InputFile(std::filesystem::path path) : path_(std::move(path)) {
   if (is_object_uri(path_)) {
@@ -31,8 +41,18 @@ void InputFile::read_bytes(std::uint64_t offset, std::span<std::byte> output) co
     if (recorder_ && offset + output.size() <= size_bytes_) recorder_->record_bytes(offset, output);
     return;
   }
-  throw Error(ErrorCode::kInvalidArgument, "cannot read {}: the file is truncated, expected size_bytes>={}",
-              path_.string(), offset + output.size());
+  throw Error(get_truncation_code(), "cannot read {}: the file is truncated, expected size_bytes>={}", path_.string(),
+              offset + output.size());
+}
+
+void InputFile::check_has_end(std::string_view magic) const {
+  std::string bytes(std::min<std::uint64_t>(magic.size(), size_bytes_), '\0');
+  read_bytes(0, std::as_writable_bytes(std::span(bytes)));
+  if (!magic.starts_with(bytes)) return;
+  read_bytes(size_bytes_ - bytes.size(), std::as_writable_bytes(std::span(bytes)));
+  if (size_bytes_ >= 2 * magic.size() && bytes == magic) return;
+  throw Error(get_truncation_code(), "cannot read {}: the file is truncated: its size_bytes={} do not end with {}",
+              path_.string(), size_bytes_, magic);
 }
 
 void InputFile::check_is_not_concatenation(std::string_view magic, std::uint64_t offset) const {

@@ -6,11 +6,18 @@
 #include <string_view>
 
 #include <memory>
+#include "base/error.h"
 #include "base/file_descriptor.h"
 #include "formats/byte_checksum.h"
 #include "formats/object_store.h"
 
 namespace coreset {
+
+// Returns the code of every error about a file that ends before its format does: kInvalidArgument, or kUnavailable
+// after expect_unfinished_files().
+[[nodiscard]] ErrorCode get_truncation_code();
+// For a process that is repeated while its input is still being written. It cannot be undone.
+void expect_unfinished_files();
 
 // A regular file or an object that is open for reading. Thread-safe.
 class InputFile {
@@ -20,7 +27,7 @@ class InputFile {
 
   [[nodiscard]] std::uint64_t get_size_bytes() const { return size_bytes_; }
 
-  // Fills `output`. Throws kInvalidArgument if the file ends first, and kUnavailable on an I/O error.
+  // Fills `output`. Throws get_truncation_code() if the file ends first, and kUnavailable on an I/O error.
   void read_bytes(std::uint64_t offset, std::span<std::byte> output) const;
 
   // See ObjectFile. The operating system reads ahead in a local file.
@@ -36,6 +43,8 @@ class InputFile {
     return recorder_ ? recorder_->find_checksum(block_index) : std::nullopt;
   }
 
+  // Throws get_truncation_code() if the file begins with `magic`, or with a part of it, and does not end with another.
+  void check_has_end(std::string_view magic) const;
   // For a format that begins and ends with `magic`, and has its index at the end. Throws kInvalidArgument if one such
   // file follows another at `offset` or later, since the index then describes only one of them.
   void check_is_not_concatenation(std::string_view magic, std::uint64_t offset) const;

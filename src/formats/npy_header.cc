@@ -102,10 +102,12 @@ void check_file_size(const InputFile& file, const std::string& name, const NpyHe
                          __builtin_add_overflow(expected_size, header.data_offset_bytes, &expected_size);
   check_argument(!overflows, "cannot read {}: the size of shape=({}, {}) overflows 64 bits", name, header.row_count,
                  header.column_count);
-  check_argument(file.get_size_bytes() == expected_size,
-                 "cannot read {}: {}: size_bytes={}, expected {} for shape=({}, {})", name,
-                 file.get_size_bytes() < expected_size ? "the file is truncated" : "data follows the array",
-                 file.get_size_bytes(), expected_size, header.row_count, header.column_count);
+  if (file.get_size_bytes() == expected_size) return;
+  const bool is_truncated = file.get_size_bytes() < expected_size;
+  throw Error(is_truncated ? get_truncation_code() : ErrorCode::kInvalidArgument,
+              "cannot read {}: {}: size_bytes={}, expected {} for shape=({}, {})", name,
+              is_truncated ? "the file is truncated" : "data follows the array", file.get_size_bytes(), expected_size,
+              header.row_count, header.column_count);
 }
 
 }  // namespace

@@ -30,6 +30,30 @@ TEST_F(OutputFileTest, TargetOfASymbolicLinkIsReplacedOnlyOnCommit) {
   EXPECT_EQ(std::ranges::distance(fs::directory_iterator(get_path(""))), 2);
 }
 
+TEST_F(OutputFileTest, CommitThatPausesAfterItsCheckDoesNotReplaceAnOutputThatOvertakesIt) {
+  const auto commit_text = [&](const char* name, std::string_view text, const std::function<bool()>& should_replace) {
+    OutputFile file(get_path(name));
+    file.append_bytes(text);
+    file.commit(OutputFile::Durability::kSynced, should_replace);
+  };
+  const auto commit_later_text = [&] {
+    commit_text("labels", "later", [] { return true; });
+    return true;
+  };
+  try {
+    commit_text("labels", "earlier", commit_later_text);
+    ADD_FAILURE() << "expected an error";
+  } catch (const Error& error) {
+    EXPECT_EQ(error.get_code(), ErrorCode::kUnavailable) << error.what();
+  }
+  EXPECT_EQ(read_text(get_path("labels")), "later");
+  commit_text("other", "other", commit_later_text);
+  EXPECT_EQ(read_text(get_path("other")), "other");
+  commit_text("labels", "declined", [] { return false; });
+  EXPECT_EQ(read_text(get_path("labels")), "later");
+  EXPECT_EQ(std::ranges::distance(fs::directory_iterator(get_path(""))), 2);
+}
+
 TEST_F(OutputFileTest, ReplacedFileKeepsItsPermissions) {
   const fs::path path = write_file("labels", "old");
   fs::permissions(path, fs::perms::owner_read | fs::perms::owner_write);

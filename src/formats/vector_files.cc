@@ -89,8 +89,9 @@ class RowHeaderReader final : public ValidatingReader {
     if (row_count == 0) {
       if (remaining_size >= kFieldSizeBytes)
         check_dimension(first_row, file_.read_value<std::uint32_t>(first_row * stride));
-      refuse_file("the file is truncated: row {} has size_bytes={}, expected {}{}", first_row, remaining_size, stride,
-                  suggest_formats(file_, format_));
+      throw Error(get_truncation_code(),
+                  "cannot read {}: the file is truncated: row {} has size_bytes={}, expected {}{}", get_path().string(),
+                  first_row, remaining_size, stride, suggest_formats(file_, format_));
     }
     bytes_.resize(row_count * stride);
     file_.read_bytes(first_row * stride, std::as_writable_bytes(std::span(bytes_)));
@@ -118,9 +119,10 @@ class RowHeaderReader final : public ValidatingReader {
 
 NpyHeader read_file_header(const InputFile& file, const std::filesystem::path& path, const VectorFormat& format) {
   const std::uint64_t size_bytes = file.get_size_bytes();
-  check_argument(size_bytes >= kFileHeaderSizeBytes,
-                 "cannot read {}: the file is truncated: size_bytes={}, expected a header of {}", path.string(),
-                 size_bytes, kFileHeaderSizeBytes);
+  if (size_bytes < kFileHeaderSizeBytes) {
+    throw Error(get_truncation_code(), "cannot read {}: the file is truncated: size_bytes={}, expected a header of {}",
+                path.string(), size_bytes, kFileHeaderSizeBytes);
+  }
   const auto [row_count, dimension] = file.read_value<std::array<std::uint32_t, 2>>(0);
   if (has_layout(file, format)) {
     return {.type_code = std::string(format.type_code),
@@ -134,7 +136,7 @@ NpyHeader read_file_header(const InputFile& file, const std::filesystem::path& p
                  ValidatingReader::kMaxColumnCount, advice);
   const std::uint64_t stride = format.get_stride_bytes(dimension);
   const std::uint64_t expected_size_bytes = kFileHeaderSizeBytes + row_count * stride;
-  throw Error(ErrorCode::kInvalidArgument,
+  throw Error(size_bytes < expected_size_bytes ? get_truncation_code() : ErrorCode::kInvalidArgument,
               "cannot read {}: {}: size_bytes={} holds {} rows, expected {} for its header's row_count={} and "
               "dimension={}{}",
               path.string(), size_bytes < expected_size_bytes ? "the file is truncated" : "data follows the rows",

@@ -6,6 +6,9 @@
 
 #include <algorithm>
 #include <csignal>
+#include <ctime>
+#include <optional>
+#include <ranges>
 
 #include "base/child_process.h"
 #include "base/task_context.h"
@@ -32,8 +35,17 @@ std::string read_memory_file(const FileDescriptor& file) {
   return bytes;
 }
 
+// Returns nothing if there is no such process.
+std::optional<std::chrono::nanoseconds> read_cpu_time(pid_t process_id) {
+  clockid_t clock{};
+  timespec time{};
+  if (process_id == 0 || ::clock_getcpuclockid(process_id, &clock) != 0 || ::clock_gettime(clock, &time) != 0)
+    return std::nullopt;
+  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+}
+
 proto::SiteStatus run_command(const std::vector<std::string>& arguments, const proto::SiteOperation& operation,
-                              const std::stop_token& stop_token) {
+                              const std::stop_token& stop_token, std::atomic<pid_t>& started_process_id) {
   const std::string& program = arguments.front();
   check_system_call(::access(program.c_str(), X_OK), "run", program);
   const FileDescriptor input = create_memory_file();
@@ -41,6 +53,7 @@ proto::SiteStatus run_command(const std::vector<std::string>& arguments, const p
   const FileDescriptor log = create_memory_file();
   write_file_range(input, 0, operation.SerializeAsString(), kMemoryFileName);
   const pid_t process_id = check_system_call(spawn_process(arguments, input, output, log), "run", program);
+  started_process_id = process_id;
   {
     // The child is reaped only after this scope, so its ID cannot be reused within it.
     const std::stop_callback kill_child(stop_token, [&] { ::kill(process_id, SIGKILL); });
@@ -74,10 +87,15 @@ proto::SiteStatus OperationRunner::poll_operation(const proto::SiteOperation& op
     attempt->thread.request_stop();
     ended_.notify_all();
   } else if (entry == attempts_.end()) {
-    attempt->thread = std::jthread([this, operation, &status = attempt->status](const std::stop_token& stop_token) {
+    // A stalled process that has survived its SIGTERM may hold the writer lock.
+    for (const auto& other : attempts_ | std::views::values) {
+      if (other->status.state() != proto::SiteStatus::STATE_RUNNING) other->thread.request_stop();
+    }
+    attempt->thread = std::jthread([this, operation, &status = attempt->status,
+                                    &process_id = attempt->process_id](const std::stop_token& stop_token) {
       proto::SiteStatus result;
       try {
-        result = run_command(arguments_, operation, stop_token);
+        result = run_command(arguments_, operation, stop_token, process_id);
       } catch (const Error& error) {
         result = make_error_status(error.get_code(), error.what());
       } catch (const std::exception& error) {
@@ -86,7 +104,7 @@ proto::SiteStatus OperationRunner::poll_operation(const proto::SiteOperation& op
       spdlog::info("operation_id={} ended with error_code={} {}", operation.operation_id(), result.error_code(),
                    result.error_message());
       const std::scoped_lock status_lock(mutex_);
-      if (!stop_token.stop_requested()) status = std::move(result);
+      if (status.state() == proto::SiteStatus::STATE_RUNNING) status = std::move(result);
       ended_.notify_all();
     });
   }
@@ -94,6 +112,7 @@ proto::SiteStatus OperationRunner::poll_operation(const proto::SiteOperation& op
   const Milliseconds deadline = attempt->poll_time + Milliseconds(operation.wait_ms());
   while (attempt->status.state() == proto::SiteStatus::STATE_RUNNING && runtime.get_monotonic_time() < deadline) {
     ended_.wait_for(lock, kProgressInterval);
+    stop_if_stalled(operation, *attempt);
     report_progress();
   }
   // A concurrent call may already have started the next attempt.
@@ -101,6 +120,23 @@ proto::SiteStatus OperationRunner::poll_operation(const proto::SiteOperation& op
     std::erase_if(attempts_, [&](const auto& other) { return other.second == attempt; });
   }
   return attempt->status;
+}
+
+void OperationRunner::stop_if_stalled(const proto::SiteOperation& operation, Attempt& attempt) const {
+  const std::optional<std::chrono::nanoseconds> cpu_time = read_cpu_time(attempt.process_id);
+  if (!cpu_time || attempt.status.state() != proto::SiteStatus::STATE_RUNNING) return;
+  const Milliseconds now = get_system_runtime().get_monotonic_time();
+  // In a longer gap between samples, the whole host may have been frozen.
+  attempt.stall_duration += std::min(now - std::exchange(attempt.sample_time, now), 2 * kProgressInterval);
+  if (std::exchange(attempt.cpu_time, *cpu_time) != *cpu_time) attempt.stall_duration = {};
+  const std::chrono::seconds site_timeout(operation.parameters().site_timeout_seconds());
+  if (attempt.stall_duration < std::max<Milliseconds>(site_timeout, min_stall_timeout_)) return;
+  attempt.status = make_error_status(
+      ErrorCode::kDeadlineExceeded,
+      fmt::format("the site's process made no progress for site_timeout_seconds={}, and repeating the command is safe; "
+                  "check the site's disk and its input",
+                  site_timeout.count()));
+  ::kill(attempt.process_id, SIGTERM);
 }
 
 void OperationRunner::expire_operations() {

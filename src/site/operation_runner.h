@@ -1,5 +1,8 @@
 #pragma once
 
+#include <sys/types.h>
+
+#include <atomic>
 #include <condition_variable>
 #include <map>
 #include <memory>
@@ -19,10 +22,12 @@ namespace coreset {
 class OperationRunner {
  public:
   // The program of `arguments` reads a SiteOperation from standard input, and writes a SiteStatus to standard output.
-  explicit OperationRunner(std::vector<std::string> arguments) : arguments_(std::move(arguments)) {}
+  OperationRunner(std::vector<std::string> arguments, Milliseconds min_stall_timeout)
+      : arguments_(std::move(arguments)), min_stall_timeout_(min_stall_timeout) {}
 
   // Starts the command unless it is known, and waits for its end for at most wait_ms. The call after a transient
-  // failure starts another attempt.
+  // failure starts another attempt. A process that has used no CPU time for the operation's site_timeout_seconds, and
+  // for min_stall_timeout, is terminated and fails with kDeadlineExceeded.
   [[nodiscard]] proto::SiteStatus poll_operation(const proto::SiteOperation& operation);
 
   // Stops and forgets the operations that no request has named for an hour.
@@ -32,10 +37,19 @@ class OperationRunner {
   struct Attempt {
     proto::SiteStatus status;
     Milliseconds poll_time{};
+    std::atomic<pid_t> process_id = 0;
+    // At the last sample: the process's CPU time, and for how long polls have seen that unchanged.
+    std::chrono::nanoseconds cpu_time{};
+    Milliseconds sample_time{};
+    Milliseconds stall_duration{};
     std::jthread thread;
   };
 
+  // Requires mutex_.
+  void stop_if_stalled(const proto::SiteOperation& operation, Attempt& attempt) const;
+
   const std::vector<std::string> arguments_;
+  const Milliseconds min_stall_timeout_;
   std::mutex mutex_;
   std::condition_variable ended_;
   // Last, since the threads use the other members. A running thread needs mutex_, so never join one under it.

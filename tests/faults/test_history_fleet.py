@@ -33,6 +33,7 @@ def record_scripted_history(directory):
         jobs.rerun_job(first_job_id)
         clients.run_window_job()
         changes.drop_days(2)
+        run.cancellations.cancel_ingest()
         changes.fetch_listing()
         changes.delete_dataset(should_delete_jobs=False)
         run.audit_cluster()
@@ -72,7 +73,13 @@ def set_exit_status(record, kind, exit_status, **arguments):
     record.get_operations(kind, **arguments)[0].result["exit_status"] = exit_status
 
 
+def commit_after_cancellation(record):
+    record.get_operations("cancellation")[0].result["sites"] = []
+    record.get_operations("cancellation_listing")[0].result["sites"]["1"] = [SITE]
+
+
 EDITS = [
+    ("cancellation_final", commit_after_cancellation),
     ("pinned_version", lambda record: get_job(record, INHERITING_JOB)["contents"][FIRST_KEY].pop()),
     ("pinned_version", lambda record: get_job(record, INHERITING_JOB)["contents"][FIRST_KEY].append(5)),
     ("pinned_version", lambda record: get_job(record, FIRST_JOB)["contents"][FIRST_KEY].append(5)),

@@ -5,10 +5,14 @@ import os
 import shutil
 import signal
 import subprocess
+from contextlib import suppress
+from pathlib import Path
 
+import numpy as np
 import pyarrow.parquet as pq
 import pytest
 from fleet import Fleet, make_rows, write_table
+from pyarrow import feather
 from site_operations import hold_writer_lock, list_child_ids, list_site_states, run_site_process
 
 import coreset
@@ -26,6 +30,21 @@ def run_everywhere(fleet, *arguments, **options):
 
 def ingest_day(fleet, day, rows, **options):
     return fleet.client.ingest_files(fleet.write_day(day, rows), id_column="shopper", **options)
+
+
+def get_process_id(fleet, name):
+    status = subprocess.check_output(build_command("cluster", "status", directory=fleet.directory, json=True))
+    return next(node["process_id"] for node in json.loads(status)["nodes"] if node["name"] == name)
+
+
+def wait_for_blocked_child(daemon_id):
+    """Returns the ID of the daemon's process that waits for the writer lock."""
+
+    def is_waiting(process_id):
+        with suppress(OSError):
+            return "waiting for another" in Path(f"/proc/{process_id}/fd/2").read_text()
+
+    return wait_until(lambda: next(filter(is_waiting, list_child_ids(daemon_id)), None))
 
 
 def test_ingest_reports_every_failed_site_and_its_repetition_adds_only_their_rows(fleet, rows):
@@ -182,10 +201,7 @@ def test_ingest_survives_the_death_of_each_process(deployment, tmp_path):
 
 def test_cancellation_stops_a_running_site(fleet, rows):
     fleet.finish_operation(ingest_day(fleet, 1, rows))
-    nodes = json.loads(
-        subprocess.check_output(build_command("cluster", "status", directory=fleet.directory, json=True))
-    )
-    process_id = next(node["process_id"] for node in nodes["nodes"] if node["name"] == B)
+    process_id = get_process_id(fleet, B)
     with hold_writer_lock(fleet.get_disk(B)):
         operation = ingest_day(fleet, 2, rows)
         wait_until(lambda: list_site_states(fleet.client, operation) == ["done", "running", "done"])
@@ -194,6 +210,46 @@ def test_cancellation_stops_a_running_site(fleet, rows):
     with pytest.raises(coreset.CancelledError):
         fleet.finish_operation(operation)
     assert fleet.list_partition_names() == [[DAY_1, DAY_2], [DAY_1], [DAY_1, DAY_2]]
+
+
+def test_ingest_continues_if_the_sites_directory_is_emptied_under_it(fleet, rows):
+    fleet.finish_operation(ingest_day(fleet, 1, rows))
+    daemon_id = get_process_id(fleet, B)
+    with hold_writer_lock(fleet.get_disk(B)):
+        operation = ingest_day(fleet, 2, rows, sites=[B])
+        wait_for_blocked_child(daemon_id)
+        fleet.get_disk(B).rename(fleet.directory / "removed")
+    assert fleet.finish_operation(operation)["added_row_count"] == 100
+    assert len(list(fleet.get_disk(B).rglob("*.rows"))) == 1
+
+
+@pytest.mark.parametrize("name", ["rows.parquet", "rows.arrow", "rows.npy"])
+def test_site_waits_for_a_file_that_is_half_written(fleet, rows, name):
+    path = write_table(fleet.input_root / "rows.parquet", embedding=rows[:100].tolist())
+    feather.write_feather(pq.read_table(path), path.with_suffix(".arrow"))
+    np.save(path.with_suffix(".npy"), rows[:100])
+    contents = (path := path.with_name(name)).read_bytes()
+    path.write_bytes(contents[: len(contents) // 2])
+    operation = fleet.client.ingest_files(path, sites=[A])
+    wait_until(lambda: list_site_states(fleet.client, operation) != ["running"])
+    assert (
+        "the file is truncated" in fleet.client.get_operation(operation["operation_id"])["sites"][0]["error"]["message"]
+    )
+    with path.open("ab") as file:
+        file.write(contents[len(contents) // 2 :])
+    assert fleet.finish_operation(operation)["added_row_count"] == 100
+
+
+def test_site_whose_process_stalls_fails_by_name(fleet, rows):
+    fleet.finish_operation(ingest_day(fleet, 1, rows))
+    daemon_id = get_process_id(fleet, B)
+    with hold_writer_lock(fleet.get_disk(B)):
+        operation = ingest_day(fleet, 2, rows, sites=[B], site_timeout_seconds=10)
+        os.kill(wait_for_blocked_child(daemon_id), signal.SIGSTOP)
+    with pytest.raises(coreset.CoresetError, match=f"site={B}: the site's process made no progress"):
+        fleet.finish_operation(operation)
+    assert fleet.finish_operation(ingest_day(fleet, 2, rows, sites=[B]))["added_row_count"] == 100
+    wait_until(lambda: not list_child_ids(daemon_id))
 
 
 def test_drop_before_compares_by_value_and_needs_no_site(fleet, tmp_path):

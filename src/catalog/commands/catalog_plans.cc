@@ -132,8 +132,12 @@ proto::CatalogEntry plan_dataset_deletion(const CatalogState& state, const std::
   }
   const DatasetCatalog& catalog = state.get_dataset(dataset);
   proto::CatalogEntry entry;
+  // Before the first commit, a holder may have the rows of an interrupted or cancelled ingest.
+  const auto may_have_rows = [](const SiteState& site) {
+    return site.has_commit() || (site.version == 0 && !site.holders.empty());
+  };
   if (catalog.copy_settings.ByteSizeLong() == 0 &&
-      std::ranges::none_of(catalog.sites | std::views::values, &SiteState::has_commit))
+      std::ranges::none_of(catalog.sites | std::views::values, may_have_rows))
     return entry;
   for (const auto& [name, site] : catalog.sites) {
     proto::SiteChange& change = *entry.add_site_changes() =

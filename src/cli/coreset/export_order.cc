@@ -26,7 +26,7 @@ bool ExportOrder::has_later_export(const std::filesystem::path& path) const {
   std::uint64_t rank = 0;
   std::uint64_t index = 0;
   std::uint64_t hash = 0;
-  std::istringstream fields(read_parquet_metadata(path, kMetadataKey));
+  std::istringstream fields(find_parquet_metadata(path, kMetadataKey).value_or(""));
   if (!(fields >> rank >> index >> hash) || rank <= rank_) return false;
   proto::CatalogRequest request;
   request.mutable_listing()->mutable_watermark()->set_index(index);

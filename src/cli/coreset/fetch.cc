@@ -17,7 +17,7 @@
 #include "cli/coreset/commands.h"
 #include "cli/coreset/interrupt.h"
 #include "cli/coreset/progress.h"
-#include "formats/arrow/parquet_reader.h"
+#include "formats/arrow/input_checks.h"
 #include "formats/arrow/parquet_writer.h"
 #include "formats/npy.h"
 #include "formats/output_file.h"

@@ -8,6 +8,7 @@
 #include "cli/coreset/commands.h"
 #include "cli/coreset/ingest.h"
 #include "cli/coreset/label_export.h"
+#include "formats/input_file.h"
 #include "rpc/site_status.h"
 #include "site/site_paths.h"
 #include "storage/partitions/decoded_file.h"
@@ -39,10 +40,7 @@ NodeConfig get_path_owner(NodeConfig node, const proto::SiteOperation& operation
 void run_ingest(const ClusterConfig& config, const NodeConfig& site, const proto::SiteOperation& operation,
                 proto::SiteStatus& status) {
   const proto::OperationParameters& parameters = operation.parameters();
-  // The daemon opens a replaced disk within a second, and the leader repeats the command.
-  if (!open_site_store(config, site.name).has_daemon_marker()) {
-    throw Error(ErrorCode::kUnavailable, "site={} has not yet opened directory={}", site.name, site.directory.string());
-  }
+  check_daemon_marker(config, site.name);
   const NodeConfig owner = get_path_owner(site, operation);
   std::vector<std::filesystem::path> paths;
   for (const std::string& pattern : parameters.paths()) paths.push_back(resolve_input_path(owner, pattern));
@@ -69,36 +67,57 @@ void run_ingest(const ClusterConfig& config, const NodeConfig& site, const proto
   status.set_skipped_row_count(report.skipped_row_count);
 }
 
+proto::SiteStatus run_command(const std::filesystem::path& config_path, const ClusterConfig& config,
+                              const NodeConfig& site, const proto::SiteOperation& operation) {
+  proto::SiteStatus status;
+  status.set_state(proto::SiteStatus::STATE_DONE);
+  if (operation.kind() == proto::OPERATION_KIND_INGEST) {
+    run_ingest(config, site, operation, status);
+    return status;
+  }
+  check_argument(operation.kind() == proto::OPERATION_KIND_EXPORT, "a site cannot run an operation of kind={}",
+                 proto::OperationKind_Name(operation.kind()));
+  const proto::OperationParameters& parameters = operation.parameters();
+  // GCC 15 destroys a nested aggregate twice if a later initializer throws.
+  const std::filesystem::path output_path = prepare_output_path(get_path_owner(site, operation), parameters.output());
+  const ExportOptions options{.client = {.config_path = config_path},
+                              .job_id = parameters.job_id(),
+                              .site = site.name,
+                              .replica_of = operation.replica_of(),
+                              .first_partition = parameters.first_partition(),
+                              .last_partition = parameters.last_partition(),
+                              .output_path = output_path,
+                              .operation_id = operation.operation_id(),
+                              .operation_index = operation.base_index()};
+  status.set_label_count(export_site_labels(options, {}).row_count);
+  return status;
+}
+
+// Throws kUnavailable if the command has failed with `error` because the site's directory was emptied or replaced. The
+// daemon opens it again within a second, and the leader repeats the command.
+void check_directory_kept(const ClusterConfig& config, const NodeConfig& site, const Error& error) {
+  const bool lacks_own_file = error.get_code() == ErrorCode::kNotFound &&
+                              std::string_view(error.what()).contains((site.directory / "").native());
+  if (!lacks_own_file && open_site_store(config, site.name).has_daemon_marker()) return;
+  throw Error(ErrorCode::kUnavailable, "site={} has lost files of directory={}, or has not yet opened it: {}",
+              site.name, site.directory.string(), error.what());
+}
+
 proto::SiteStatus run_site_operation(const std::filesystem::path& config_path, const std::string& site_name) {
   withhold_input_text();
+  expect_unfinished_files();
   try {
     proto::SiteOperation operation;
     check_argument(operation.ParseFromFileDescriptor(STDIN_FILENO), "standard input is no SiteOperation");
     const ClusterConfig config = load_cluster_config(config_path);
     const NodeConfig& site = config.get_node(NodeRole::kSite, site_name);
     set_thread_count(site.thread_count);
-    proto::SiteStatus status;
-    status.set_state(proto::SiteStatus::STATE_DONE);
-    if (operation.kind() == proto::OPERATION_KIND_INGEST) {
-      run_ingest(config, site, operation, status);
-      return status;
+    try {
+      return run_command(config_path, config, site, operation);
+    } catch (const Error& error) {
+      check_directory_kept(config, site, error);
+      throw;
     }
-    check_argument(operation.kind() == proto::OPERATION_KIND_EXPORT, "a site cannot run an operation of kind={}",
-                   proto::OperationKind_Name(operation.kind()));
-    const proto::OperationParameters& parameters = operation.parameters();
-    // GCC 15 destroys a nested aggregate twice if a later initializer throws.
-    const std::filesystem::path output_path = prepare_output_path(get_path_owner(site, operation), parameters.output());
-    const ExportOptions options{.client = {.config_path = config_path},
-                                .job_id = parameters.job_id(),
-                                .site = site_name,
-                                .replica_of = operation.replica_of(),
-                                .first_partition = parameters.first_partition(),
-                                .last_partition = parameters.last_partition(),
-                                .output_path = output_path,
-                                .operation_id = operation.operation_id(),
-                                .operation_index = operation.base_index()};
-    status.set_label_count(export_site_labels(options, {}).row_count);
-    return status;
   } catch (const Error& error) {
     return make_error_status(error.get_code(), error.what());
   } catch (const std::exception& error) {

@@ -106,10 +106,11 @@ struct ContentOrder {
 
 }  // namespace
 
-std::string read_parquet_metadata(const fs::path& path, const std::string& key) {
+std::optional<std::string> find_parquet_metadata(const fs::path& path, std::string_view key) {
   const auto footer = read_footer(path);
-  if (footer == nullptr || footer->key_value_metadata() == nullptr) return {};
-  return footer->key_value_metadata()->Get(key).ValueOr("");
+  const auto key_values = footer == nullptr ? nullptr : footer->key_value_metadata();
+  if (key_values == nullptr || !key_values->Contains(key)) return std::nullopt;
+  return key_values->Get(key).ValueUnsafe();
 }
 
 void check_parquet_summaries(std::span<const fs::path> paths) {

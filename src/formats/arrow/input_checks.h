@@ -2,15 +2,17 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 #include <span>
 #include <string>
+#include <string_view>
 
 #include "formats/row_reader.h"
 
 namespace coreset {
 
-// Returns the empty string if `path` is no Parquet file that may be read, or has no such key.
-[[nodiscard]] std::string read_parquet_metadata(const std::filesystem::path& path, const std::string& key);
+// Returns a value of the file's key-value metadata, or nothing if `path` is not a readable Parquet file that has `key`.
+[[nodiscard]] std::optional<std::string> find_parquet_metadata(const std::filesystem::path& path, std::string_view key);
 
 // Refuses a directory at or below one of `paths` that has other files than a Parquet summary, _metadata, lists for it.
 // The summary may also lie above `paths`.

@@ -54,6 +54,7 @@ arrow::Result<BatchSource> open_source(const std::filesystem::path& path) {
   const auto file = make_arrow_file(input);
   constexpr std::array kFileMagic = {'A', 'R', 'R', 'O', 'W', '1'};
   if (input->read_value<std::array<char, kFileMagic.size()>>(0) != kFileMagic) return open_stream(file);
+  input->check_has_end(std::string_view(kFileMagic));
   input->check_is_not_concatenation(std::string_view(kFileMagic), 0);
   ARROW_ASSIGN_OR_RAISE(const auto reader, arrow::ipc::RecordBatchFileReader::Open(file, make_read_options()));
   return BatchSource{reader->schema(), [reader, index = 0]() mutable -> BatchResult {

@@ -184,7 +184,9 @@ class ParquetReader final : public RecordBatchReader {
     const std::uint64_t tail_size_bytes = std::min(kTailSizeBytes, input_->get_size_bytes());
     const RangeGroup tail = {{input_->get_size_bytes() - tail_size_bytes, tail_size_bytes}};
     input_->plan_reads({&tail, 1});
-    check_read_status(builder.Open(make_arrow_file(input_), properties), get_path());
+    const arrow::Status status = builder.Open(make_arrow_file(input_), properties);
+    if (!status.ok() && !status.detail()) input_->check_has_end("PAR1");
+    check_read_status(status, get_path());
     // Without the stored Arrow schema, every kind of list is read as a plain list. With it, Arrow fails a whole batch
     // on one null fixed-size list. The reader has no option to ignore the schema.
     const std::shared_ptr<parquet::FileMetaData> metadata = builder.raw_reader()->metadata();
@@ -363,14 +365,6 @@ std::unique_ptr<RowReader> open_parquet_reader(const std::filesystem::path& path
     // The metadata accessors throw, unlike the Arrow interface.
     throw Error(ErrorCode::kInvalidArgument, "cannot read {}: damaged metadata: {}", path.string(), error.what());
   }
-}
-
-std::optional<std::string> find_parquet_metadata(const std::filesystem::path& path, std::string_view key) {
-  parquet::arrow::FileReaderBuilder builder;
-  if (!std::filesystem::is_regular_file(path) || !builder.OpenFile(path.string()).ok()) return std::nullopt;
-  const auto key_values = builder.raw_reader()->metadata()->key_value_metadata();
-  if (!key_values || !key_values->Contains(key)) return std::nullopt;
-  return key_values->Get(key).ValueUnsafe();
 }
 
 }  // namespace coreset

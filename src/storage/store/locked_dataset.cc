@@ -209,6 +209,11 @@ void LockedDataset::delete_refused_objects(const Error& error) {
 
 CommitReport LockedDataset::commit_command(const proto::Command& command) {
   proto::CatalogRequest request = list_disk();
+  for (const proto::PartitionPut& put : command.puts()) {
+    if (listing_.objects.contains(put.object_id())) continue;
+    throw Error(ErrorCode::kUnavailable, "the files of partition={} have vanished from {}; repeat the command",
+                put.partition().name(), context_.directory.get_path().string());
+  }
   *request.mutable_command() = command;
   proto::CatalogReply reply;
   try {

@@ -97,6 +97,19 @@ def check_contents(record: Record) -> Iterator[Violation]:
                 break
 
 
+def check_cancellations(record: Record) -> Iterator[Violation]:
+    """In the end, exactly those sites have a cancelled operation's partition whose rows the cancellation reported."""
+    for listing in record.get_operations("cancellation_listing"):
+        for cancellation in record.get_operations("cancellation"):
+            partition = cancellation.arguments["partition"]
+            [submission] = record.get_operations("submission", partition=partition)
+            # An operation that a restore has failed passes its key to the client's retry.
+            if "sites" not in cancellation.result or has_job_store_restore(record, submission.start, submission.end):
+                continue
+            if (sites := listing.result["sites"].get(partition, [])) != cancellation.result["sites"]:
+                yield Violation("cancellation_final", f"{describe_operation(cancellation)}: {sites=} have it")
+
+
 def check_results(record: Record) -> Iterator[Violation]:
     for job in list_done_jobs(record):
         result = job.result
@@ -175,18 +188,12 @@ def is_exit_status_justified(record: Record, operation: Operation) -> bool:
     if status in (FULL_DISK_STATUS, UNAVAILABLE_STATUS):
         actions = ["fill"] if status == FULL_DISK_STATUS else []
         return bool(record.list_faults(operation.start - FAULT_EFFECT_SECONDS, operation.end, actions=actions))
-    if (
-        status in (INVALID_STATUS, NOT_FOUND_STATUS)
-        and any(text in operation.result["stderr"] for text in ("No such file", "has never opened"))
-        and record.list_faults(operation.start, operation.end, SITES, ["erase"])
-    ):
-        return True  # A site reports the files that vanish during its operation like missing input.
     if status == INVALID_STATUS and action == "late_retry" and operation.arguments["words"][0] == "drop-partition":
         return "no site has a version of dataset" in operation.result["stderr"] and any(
             change.arguments["action"] == "delete" and change.start < operation.end
             for change in list_changes(record, operation)
         )
-    if status == NOT_FOUND_STATUS:  # The operation is lost.
+    if status == NOT_FOUND_STATUS and operation.kind == "export":  # The job is lost.
         return has_job_store_restore(record, operation.start, operation.end)
     if status == CONFLICT_STATUS and "another command named" in operation.result["stderr"]:
         commands = record.get_operations("command", dataset=operation.arguments["dataset"])
@@ -198,7 +205,7 @@ def is_exit_status_justified(record: Record, operation: Operation) -> bool:
             for other in commands
             if other.arguments["action"] != "export"
         )
-    return status <= 0 or (status == CONFLICT_STATUS and action in ("late_retry", "delete"))
+    return status <= 0 or (status == CONFLICT_STATUS and action in ("late_retry", "delete", "cancel"))
 
 
 def check_failures(record: Record) -> Iterator[Violation]:
@@ -266,6 +273,7 @@ def check_fleet_record(record: Record) -> Verdict:
     checks = (
         check_node_exits,
         check_contents,
+        check_cancellations,
         check_results,
         check_series,
         check_failures,
@@ -289,6 +297,9 @@ def summarize_record(record: Record) -> Json:
         "inherited_plan_count": sum(job.result["plan"]["is_inherited"] for job in done_jobs),
         "served_by_copy_count": sum(bool(job.result["serving_holders"]) for job in list_done_jobs(record)),
         "export_count": sum(export.result["exit_status"] == 0 for export in record.get_operations("export")),
+        "cancelled_commit_counts": Counter(
+            len(entry.result["sites"]) for entry in record.get_operations("cancellation") if "sites" in entry.result
+        ),
         "listing_count": len(record.get_operations("listing")),
         "search_count": len(record.get_operations("search")),
         "max_cost_error": max((job.result["cost_error"] for job in done_jobs), default=None),

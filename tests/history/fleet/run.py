@@ -16,6 +16,7 @@ from history.catalog.hosts import Host
 from history.catalog.run import CLUSTER_OPTIONS, PROCESS_FAULT_DRIVER_COUNT, repeat_steps
 from history.catalog.storage_faults import StorageFaultDriver
 from history.faults import ProcessFaultDriver
+from history.fleet import cancellation_client
 from history.fleet.batches import SITES, get_region
 from history.fleet.change_client import DEAD_NODE_SECONDS, ChangeClient, CommandRunner
 from history.fleet.dataset_clients import DatasetClients
@@ -62,6 +63,8 @@ class FleetRun:
             str(index): self._make_clients(str(index), options.kill_probability)
             for index in range(options.dataset_count)
         }
+        runner = CommandRunner(cluster.config_path, self.history, cancellation_client.DATASET, self._make_random(), 0)
+        self.cancellations = cancellation_client.CancellationClient(runner, directory / "input", self._make_random())
 
     def run_clients(self, seconds: float, fault_interval_seconds: float) -> None:
         stop_event = threading.Event()
@@ -70,6 +73,7 @@ class FleetRun:
             partial(self._fail_random_site, self._make_fault_driver(), self._make_random()),
             partial(self._damage_random_replica, stop_event, self._make_random()),
             partial(self._search_random_disk, self._make_random()),
+            self._cancel_operation,
         ]
         for clients in self.datasets.values():
             steps += [clients.run_night_or_deletion, clients.run_daytime_job]
@@ -89,6 +93,7 @@ class FleetRun:
             wait_until(self._are_copies_complete, "missing_copy_count=0")
             self._record_copies("copied")
             wait_until(lambda: not self._list_running_operations(), "the operations of killed commands")
+            self.cancellations.list_and_delete_dataset()
             shutil.rmtree(self._directory / "input")
             for clients in self.datasets.values():
                 for job_id in clients.jobs.done_job_ids[-4:]:
@@ -116,9 +121,10 @@ class FleetRun:
 
     def _wait_for_purges(self) -> None:
         api = ApiClient(self.cluster.config_path)
-        for dataset, clients in self.datasets.items():
+        for dataset in [*self.datasets, cancellation_client.DATASET]:
             path = f"/v1/datasets/{dataset}/partitions"
             wait_until(partial(has_no_pending_purge, api, path), f"the purges of dataset={dataset}")
+        for clients in self.datasets.values():
             clients.changes.fetch_listing()
 
     def _list_running_operations(self) -> list[Json]:
@@ -137,6 +143,10 @@ class FleetRun:
             result["markers"] = find_markers(directory)
             result["object_markers"] = find_markers(directory, list_row_files)
             result["registered_markers"] = find_markers(directory, list_registered_files) if phase == "copied" else []
+
+    def _cancel_operation(self) -> None:
+        time.sleep(2)
+        self.cancellations.cancel_ingest()
 
     def _search_random_disk(self, random: np.random.Generator) -> None:
         time.sleep(1)
