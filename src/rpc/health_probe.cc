@@ -11,7 +11,7 @@
 
 namespace coreset {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeHealth, error, membership_digest, certificate_expiry_unix_ms)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeHealth, error, membership_digest, certificate_expiry_unix_ms, store_error)
 
 namespace {
 
@@ -95,18 +95,22 @@ HealthReport probe_nodes(const ClusterConfig& config, Transport& transport, bool
 }
 
 RequestHandler add_probe_handler(const ClusterConfig& config, const NodeConfig& node, Transport* transport,
-                                 RequestHandler handler) {
+                                 RequestHandler handler, std::function<std::string()> get_store_error) {
   const auto credentials = std::make_shared<TlsContext>(config, &node);
   const std::uint64_t digest = compute_membership_digest(config);
   const auto sites =
       transport != nullptr ? list_names(config.get_region(node.region).sites) : std::vector<std::string>();
-  return [=, name = node.name, handler = std::move(handler)](std::string_view request) {
+  return [=, name = node.name, handler = std::move(handler),
+          get_store_error = std::move(get_store_error)](std::string_view request) {
     if (!request.starts_with(kProbePrefix)) return handler(request);
     NodeGroups groups;
     if (request.size() > 1 && !sites.empty())
       groups = probe_sites(*transport, sites, request.substr(1) == std::to_string(digest));
     const Milliseconds expiry_time = credentials->get_credentials()->get_expiry_time().time_since_epoch();
-    groups[{.membership_digest = digest, .certificate_expiry_unix_ms = expiry_time.count()}].push_back(name);
+    const NodeHealth health{.membership_digest = digest,
+                            .certificate_expiry_unix_ms = expiry_time.count(),
+                            .store_error = get_store_error ? get_store_error() : std::string()};
+    groups[health].push_back(name);
     return nlohmann::json(groups).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
   };
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <string>
 #include <vector>
@@ -17,6 +18,8 @@ struct NodeHealth {
   std::uint64_t membership_digest = 0;
   // Of the certificate that the node presents, or of its CA if that is earlier.
   std::int64_t certificate_expiry_unix_ms = 0;
+  // Why a site cannot confirm that its disk has what the catalog records; empty if it can.
+  std::string store_error;
 
   auto operator<=>(const NodeHealth&) const = default;
 };
@@ -32,8 +35,9 @@ using HealthReport = std::map<std::string, NodeHealth>;
 [[nodiscard]] HealthReport probe_nodes(const ClusterConfig& config, Transport& transport, bool includes_sites);
 
 // Returns a handler that answers probes and passes other requests to `handler`. `transport` is null for a site; a
-// relay's must outlive the handler.
+// relay's must outlive the handler. Only a site has `get_store_error`, which must not wait for its disk.
 [[nodiscard]] RequestHandler add_probe_handler(const ClusterConfig& config, const NodeConfig& node,
-                                               Transport* transport, RequestHandler handler);
+                                               Transport* transport, RequestHandler handler,
+                                               std::function<std::string()> get_store_error = nullptr);
 
 }  // namespace coreset

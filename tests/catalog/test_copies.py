@@ -175,7 +175,6 @@ def overwrite_byte(pattern):
 
 def remove_registered_file(fleet):
     (fleet.input_root / A / f"dt={DAY_1}" / "part-0.parquet").unlink()
-    fleet.cluster_rows()
 
 
 def test_each_kind_of_damage_is_repaired_from_the_other_copy(fleet):
@@ -237,7 +236,7 @@ def test_a_job_waits_for_the_repair_if_each_holder_has_lost_another_day(fleet):
 def test_repeating_the_ingest_of_a_directory_repairs_a_day_without_an_intact_copy(fleet, tmp_path):
     path = write_table(tmp_path / "dt=1" / "part.parquet", x=np.arange(100.0) / 8)
     fleet.ingest_rows(W, path.parent, dataset="other")
-    fleet.client.set_copies(1, dataset="other")
+    fleet.run_command("dataset", "set", dataset="other", copy_count=1, wait_seconds=100)
     with fleet.list_files("*.rows", [W])[0].open("r+b") as file:
         file.truncate(4100)
     sites = wait_until(lambda: fleet.client.get_copies("other")["incomplete_sites"])

@@ -13,48 +13,16 @@ namespace {
 constexpr int kMaxOrderObjectCount = 256;
 constexpr std::uint64_t kMaxOrderSizeBytes = std::uint64_t{1} << 30;
 
-const PartitionCopy* find_undamaged_copy(const PartitionState& partition, std::string_view holder) {
-  const PartitionCopy* copy = partition.find_present_copy(holder);
-  return copy != nullptr && !copy->is_damaged ? copy : nullptr;
-}
-
-bool have_common_file(const PartitionState& partition, const PartitionCopy& left, const PartitionCopy& right) {
-  const auto get_paths = [&](const PartitionCopy& copy) {
-    return (copy.files.empty() ? partition.description.files() : copy.files) |
-           std::views::transform(&proto::PartitionFile::path_checksum);
-  };
-  if (!left.is_registered || !right.is_registered) return false;
-  const std::set<std::uint64_t> paths(std::from_range, get_paths(left));
-  return std::ranges::any_of(get_paths(right), [&](std::uint64_t path) { return path != 0 && paths.contains(path); });
-}
-
-// Returns the holder's undamaged copy, if it counts. Two registrations of one path may be one file on shared storage,
-// so only the site's own counts, or else the earlier one.
-const PartitionCopy* find_intact_copy(const SiteState& site, const PartitionState& partition, std::string_view holder) {
-  const PartitionCopy* copy = find_undamaged_copy(partition, holder);
-  if (copy == nullptr || holder == site.name) return copy;
-  const bool is_duplicate = std::ranges::any_of(partition.copies, [&](const PartitionCopy& other) {
-    return (other.holder == site.name || other.bound_index < copy->bound_index) &&
-           &other == find_undamaged_copy(partition, other.holder) && have_common_file(partition, *copy, other);
-  });
-  return is_duplicate ? nullptr : copy;
-}
-
-bool is_up(const CopyNodes& nodes, std::string_view name) {
-  const auto node = nodes.find(name);
-  return node != nodes.end() && node->second.state == NodeState::kUp;
-}
-
 class SitePlanner {
  public:
-  SitePlanner(const SiteState& site, std::uint32_t copy_count, const CopyNodes& nodes, const CopyHistory& history)
-      : site_(site), copy_count_(copy_count), nodes_(nodes), history_(history) {
-    for (const PartitionState& partition : site.partitions | std::views::reverse) {
-      if (!site.is_dead(partition)) partitions_.push_back(&partition);
-    }
-    // The next job needs the current partitions; only earlier jobs need the pinned ones.
-    std::ranges::stable_partition(partitions_, &PartitionState::is_current);
-  }
+  SitePlanner(const SiteState& site, std::uint32_t copy_count, const CopyNodes& nodes, const CopyHistory& history,
+              const std::set<std::string>& moved_holders)
+      : site_(site),
+        copy_count_(copy_count),
+        nodes_(nodes),
+        history_(history),
+        moved_holders_(moved_holders),
+        partitions_(list_retained_partitions(site)) {}
 
   [[nodiscard]] CopyPlan make_plan() const {
     if (partitions_.empty()) return {.surplus_holders = list_surplus_holders({})};
@@ -144,7 +112,9 @@ class SitePlanner {
   [[nodiscard]] std::vector<std::string> list_surplus_holders(const std::vector<std::string>& holders) const {
     std::vector<std::string> surplus;
     for (const auto& [name, holder] : site_.holders) {
-      if (holder.is_assigned && is_up(nodes_, name) && !std::ranges::contains(holders, name)) surplus.push_back(name);
+      if (holder.is_assigned && (is_up(nodes_, name) || moved_holders_.contains(name)) &&
+          !std::ranges::contains(holders, name))
+        surplus.push_back(name);
     }
     return surplus;
   }
@@ -154,23 +124,24 @@ class SitePlanner {
       return false;
     return std::ranges::all_of(partitions_, [&](const PartitionState* partition) {
       return std::ranges::all_of(
-                 holders, [&](const auto& name) { return find_intact_copy(site_, *partition, name) != nullptr; }) ||
+                 holders,
+                 [&](const auto& name) { return find_counted_copy(site_, *partition, name, nodes_) != nullptr; }) ||
              std::ranges::none_of(surplus,
                                   [&](const auto& name) { return partition->find_present_copy(name) != nullptr; });
     });
   }
 
-  // Returns null if no other node that is up has an undamaged copy.
+  // Returns null if no other node that answers has an undamaged copy.
   [[nodiscard]] const PartitionCopy* choose_source(const PartitionState& partition, const std::string& target) const {
-    const auto get_failure_count = [&](const PartitionCopy* copy) {
+    const auto get_rank = [&](const PartitionCopy* copy) {
       const auto count = history_.failure_counts.find(copy->holder);
-      return count == history_.failure_counts.end() ? 0 : count->second;
+      return std::pair(count == history_.failure_counts.end() ? 0 : count->second, !is_up(nodes_, copy->holder));
     };
     const PartitionCopy* source = nullptr;
     for (const std::string& name : site_.holders | std::views::keys) {
-      const PartitionCopy* copy =
-          name != target && is_up(nodes_, name) ? find_undamaged_copy(partition, name) : nullptr;
-      if (copy != nullptr && (source == nullptr || get_failure_count(copy) < get_failure_count(source))) source = copy;
+      const bool is_answering = is_up(nodes_, name) || (nodes_.contains(name) && !nodes_.at(name).store_error.empty());
+      const PartitionCopy* copy = name != target && is_answering ? find_undamaged_copy(partition, name) : nullptr;
+      if (copy != nullptr && (source == nullptr || get_rank(copy) < get_rank(source))) source = copy;
     }
     return source;
   }
@@ -199,7 +170,8 @@ class SitePlanner {
   void add_transfer(const std::string& target, CopyPlan& plan) const {
     if (!is_up(nodes_, target)) return;
     const auto select_object = [&](const PartitionState& partition) {
-      return find_intact_copy(site_, partition, target) == nullptr ? choose_source(partition, target) : nullptr;
+      return find_counted_copy(site_, partition, target, nodes_) == nullptr ? choose_source(partition, target)
+                                                                            : nullptr;
     };
     add_order(target, select_object, plan);
   }
@@ -207,7 +179,7 @@ class SitePlanner {
   // The catalog may not know yet that a disk is empty or damaged.
   void add_verification(const std::string& holder, CopyPlan& plan) const {
     const auto select_object = [&](const PartitionState& partition) {
-      const PartitionCopy* copy = find_intact_copy(site_, partition, holder);
+      const PartitionCopy* copy = find_counted_copy(site_, partition, holder, nodes_);
       return copy != nullptr && !history_.verified_objects.contains({holder, copy->object_id}) ? copy : nullptr;
     };
     add_order({}, select_object, plan);
@@ -217,23 +189,16 @@ class SitePlanner {
   std::uint32_t copy_count_;
   const CopyNodes& nodes_;
   const CopyHistory& history_;
-  // Those that are not dead, in the order of their transfers.
+  const std::set<std::string>& moved_holders_;
+  // In the order of their transfers. The next job needs only the current ones.
   std::vector<const PartitionState*> partitions_;
 };
 
 }  // namespace
 
 CopyPlan plan_site_copies(const SiteState& site, std::uint32_t copy_count, const CopyNodes& nodes,
-                          const CopyHistory& history) {
-  return copy_count == 0 ? CopyPlan() : SitePlanner(site, copy_count, nodes, history).make_plan();
-}
-
-std::size_t count_missing_copies(const SiteState& site, const PartitionState& partition, std::uint32_t copy_count,
-                                 const CopyNodes& nodes) {
-  const std::size_t count = std::ranges::count_if(site.holders | std::views::keys, [&](const std::string& name) {
-    return is_up(nodes, name) && find_intact_copy(site, partition, name) != nullptr;
-  });
-  return copy_count - std::min<std::size_t>(copy_count, count);
+                          const CopyHistory& history, const std::set<std::string>& moved_holders) {
+  return copy_count == 0 ? CopyPlan() : SitePlanner(site, copy_count, nodes, history, moved_holders).make_plan();
 }
 
 }  // namespace coreset

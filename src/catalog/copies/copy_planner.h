@@ -10,27 +10,10 @@
 #include <string>
 #include <vector>
 
-#include "catalog/state/site_state.h"
+#include "catalog/copies/copy_count.h"
 #include "proto/copy.pb.h"
 
 namespace coreset {
-
-enum class NodeState : std::uint8_t {
-  kUp,
-  kDown,  // It keeps its sites, but takes part in no transfer.
-  kDead,  // Down for dead_node_seconds.
-};
-
-struct CopyNode {
-  // Empty if the node shares its domain with no other.
-  std::string failure_domain;
-  NodeState state = NodeState::kUp;
-  // Of the dataset. New holders are the nodes with the fewest.
-  std::size_t assigned_site_count = 0;
-};
-
-// The configured nodes of one region, by name.
-using CopyNodes = std::map<std::string, CopyNode, std::less<>>;
 
 // What the leader has learned from the site's earlier orders.
 struct CopyHistory {
@@ -54,11 +37,8 @@ struct CopyPlan {
   bool is_urgent = false;
 };
 
+// `moved_holders` are the site's holders that are up in another region. Their copies are surplus.
 [[nodiscard]] CopyPlan plan_site_copies(const SiteState& site, std::uint32_t copy_count, const CopyNodes& nodes,
-                                        const CopyHistory& history);
-
-// Returns copy_count minus the partition's undamaged copies on nodes that are up, or 0.
-[[nodiscard]] std::size_t count_missing_copies(const SiteState& site, const PartitionState& partition,
-                                               std::uint32_t copy_count, const CopyNodes& nodes);
+                                        const CopyHistory& history, const std::set<std::string>& moved_holders = {});
 
 }  // namespace coreset

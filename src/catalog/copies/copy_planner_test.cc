@@ -118,6 +118,33 @@ TEST_F(CopyPlannerTest, EvictsOnlyAfterTheRemainingCopiesAreVerified) {
   EXPECT_THAT(make_plan().surplus_holders, IsEmpty());
 }
 
+TEST_F(CopyPlannerTest, ANodeThatDoesNotConfirmItsDiskIsOnlyASource) {
+  assign_holder("c");
+  nodes_.at("a") = {.failure_domain = "first", .state = NodeState::kDown, .store_error = "not synchronized"};
+  EXPECT_EQ(count_missing(), 2);
+  EXPECT_THAT(list_orders(), ElementsAre("a>c"));
+  add_copy("c");
+  assign_holder("d");
+  add_copy("d");
+  history_.verified_objects = {{"a", 'a'}, {"c", 'c'}};
+  EXPECT_THAT(make_plan().surplus_holders, IsEmpty());
+}
+
+TEST_F(CopyPlannerTest, EvictsAHolderInAnotherRegionOnlyAfterItsReplacementIsVerified) {
+  const auto list_surplus = [&] { return plan_site_copies(get_site(), 2, nodes_, history_, {"m"}).surplus_holders; };
+  assign_holder("m");
+  add_copy("m");
+  EXPECT_EQ(count_missing(), 1);
+  assign_holder("c");
+  EXPECT_THAT(list_surplus(), IsEmpty());
+  add_copy("c");
+  EXPECT_THAT(list_surplus(), IsEmpty());
+  history_.verified_objects = {{"a", 'a'}, {"c", 'c'}};
+  EXPECT_THAT(list_surplus(), ElementsAre("m"));
+  // It is down, or not configured.
+  EXPECT_THAT(make_plan().surplus_holders, IsEmpty());
+}
+
 TEST_F(CopyPlannerTest, ObjectsOfOnePathCountOnceUnlessOneIsKnownNotToBeRegistered) {
   entry_.mutable_site_changes(0)->mutable_added_partitions(0)->add_files()->set_path_checksum(7);
   // Job store version 7 did not record is_registered.

@@ -68,16 +68,16 @@ void print_partition_table(const Json& sites) {
   }
 }
 
-void print_missing_copies(const Json& listing) {
-  if (listing.at("copy_count") == 0) return;
+// Includes the partitions that only a job pins, which the listing lacks. An empty `site_name` selects every site.
+void print_missing_copies(const Json& copies, const std::string& site_name) {
   std::size_t total_count = 0;
-  for (const Json& site : listing.at("sites")) {
-    std::size_t count = 0;
-    for (const Json& partition : site.at("partitions")) count += partition.at("missing_copy_count").get<std::size_t>();
-    if (count > 0) fmt::print("site {} lacks {} copies\n", site.at("site").get<std::string>(), count);
+  for (const Json& site : copies.at("incomplete_sites")) {
+    if (!site_name.empty() && site.at("site") != site_name) continue;
+    const auto count = site.at("missing_copy_count").get<std::size_t>();
+    fmt::print("site {} lacks {} copies\n", site.at("site").get<std::string>(), count);
     total_count += count;
   }
-  fmt::print("copy count {}: {} copies are missing\n", listing.at("copy_count").dump(), total_count);
+  fmt::print("copy count {}: {} copies are missing\n", copies.at("copy_count").dump(), total_count);
 }
 
 void print_pending_purges(const Json& purges) {
@@ -93,7 +93,8 @@ void list_partitions(const CatalogCommandOptions& options) {
                                              : Json::array({options.dataset});
   Json datasets = Json::array();
   for (const std::string& name : names.get<std::vector<std::string>>()) {
-    Json listing = client.send_request("GET", fmt::format("/v1/datasets/{}/partitions", encode_url_component(name)));
+    const std::string target = "/v1/datasets/" + encode_url_component(name);
+    Json listing = client.send_request("GET", target + "/partitions");
     for (const char* member : {"sites", "pending_purges"}) {
       std::erase_if(listing.at(member).get_ref<Json::array_t&>(),
                     [&](const Json& entry) { return !options.site.empty() && entry.at("site") != options.site; });
@@ -103,7 +104,8 @@ void list_partitions(const CatalogCommandOptions& options) {
     if (options.client.is_json) continue;
     fmt::print("{}dataset {}\n", datasets.size() > 1 ? "\n" : "", name);
     (options.site.empty() ? print_site_table : print_partition_table)(listing.at("sites"));
-    print_missing_copies(listing);
+    if (listing.at("copy_count") != 0)
+      print_missing_copies(client.send_request("GET", target + "/copies"), options.site);
     print_pending_purges(listing.at("pending_purges"));
     for (const Json& site : listing.value("pending_caches", Json::array())) {
       fmt::print("site {} may still have a plan from purged rows in memory\n", site.get<std::string>());

@@ -77,13 +77,19 @@ void run_site(ClusterConfig config, const std::filesystem::path& config_path, co
   const CatalogClientFactory open_catalog = make_node_catalog_factory(config_path, node.name);
   Scrubber scrubber(store, get_system_runtime(), open_catalog);
   SiteService service(store, get_system_runtime(), open_catalog, &operations, &scrubber);
-  const RpcServer server(
-      config, node, add_probe_handler(config, node, nullptr, std::bind_front(&SiteService::handle_request, &service)));
+  StoreSynchronizer synchronizer(store, config_path);
+  const auto get_store_error = [&] {
+    const std::string error = synchronizer.get_error();
+    return error.empty() ? scrubber.get_error() : error;
+  };
+  const RpcServer server(config, node,
+                         add_probe_handler(config, node, nullptr,
+                                           std::bind_front(&SiteService::handle_request, &service), get_store_error));
   // Parsing a large cluster's configuration takes more memory than the rest of an idle site.
   config = {};
   release_free_memory();
-  const std::jthread synchronizer(
-      [&](const std::stop_token& stop_token) { run_store_synchronization(store, config_path, stop_token); });
+  const std::jthread synchronization_thread(
+      [&](const std::stop_token& stop_token) { synchronizer.run_synchronizations(stop_token); });
   const std::jthread scanner([&](const std::stop_token& stop_token) { scrubber.run_scans(stop_token); });
   wait_for_shutdown(node, [&] {
     service.expire_sessions();

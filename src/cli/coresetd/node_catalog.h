@@ -5,6 +5,7 @@
 #include <stop_token>
 #include <string>
 
+#include "base/guarded.h"
 #include "storage/store/segment_store.h"
 
 namespace coreset {
@@ -19,9 +20,26 @@ void import_node_directory(const std::filesystem::path& config_path, const std::
 // Marks the store as this daemon's. Only logs a failure, since jobs and purges work on a full disk.
 void try_create_daemon_marker(SegmentStore& store);
 
-// Synchronizes all of the store's datasets, with retries, and again whenever its disk is replaced. Returns when
-// `stop_token` is signaled.
-void run_store_synchronization(SegmentStore& store, const std::filesystem::path& config_path,
-                               const std::stop_token& stop_token);
+// Synchronizes all of the store's datasets, with retries, and again whenever its disk is replaced or returns.
+class StoreSynchronizer {
+ public:
+  // `store` must outlive the object.
+  StoreSynchronizer(SegmentStore& store, std::filesystem::path config_path);
+
+  // Returns when `stop_token` is signaled. Call it once.
+  void run_synchronizations(const std::stop_token& stop_token);
+
+  // Returns why the catalog may not know what the disk has, or the empty string. Thread-safe.
+  [[nodiscard]] std::string get_error() const { return *error_.lock(); }
+
+ private:
+  void synchronize_store(const std::stop_token& stop_token);
+  // Returns whether the disk is accessible and needs a synchronization.
+  bool check_disk();
+
+  SegmentStore& store_;
+  const std::filesystem::path config_path_;
+  Guarded<std::string> error_;
+};
 
 }  // namespace coreset

@@ -5,6 +5,31 @@
 #include <set>
 
 namespace coreset {
+namespace {
+
+// Returns the region of a site without a configured node, or null if it has no configured holder either. A holder that
+// has moved must not take the site along, so the recorded region decides while one of its nodes has any of the rows.
+// Otherwise the holder with the most current partitions does.
+const RegionConfig* locate_site_by_holders(const SiteState& site, const SiteRegions& nodes) {
+  const std::vector<const PartitionState*> partitions = site.list_current_partitions();
+  const RegionConfig* best_region = nullptr;
+  std::pair<bool, std::ptrdiff_t> best_rank;
+  for (const std::string& holder : site.holders | std::views::keys) {
+    const auto node = nodes.find(holder);
+    if (node == nodes.end()) continue;
+    const auto is_held = [&](const PartitionState* partition) {
+      return partition->find_present_copy(holder) != nullptr;
+    };
+    const std::pair rank(node->second->name == site.region && site.has_live_copy(holder),
+                         std::ranges::count_if(partitions, is_held));
+    if (best_region != nullptr && rank <= best_rank) continue;
+    best_region = node->second;
+    best_rank = rank;
+  }
+  return best_region;
+}
+
+}  // namespace
 
 bool has_version(const DatasetCatalog& catalog) {
   return std::ranges::any_of(catalog.sites, [](const auto& entry) { return has_version(entry.second); });
@@ -28,10 +53,11 @@ SiteRegions locate_sites(const ClusterConfig& config, const DatasetCatalog& cata
   SiteRegions sites = nodes;
   for (const auto& [name, site] : catalog.sites) {
     if (!has_version(site)) continue;
-    for (const std::string& holder : site.holders | std::views::keys) {
-      if (const auto node = nodes.find(holder); node != nodes.end()) sites.try_emplace(name, node->second);
+    if (site.is_retired) {
+      sites.erase(name);
+    } else if (!nodes.contains(name)) {
+      if (const RegionConfig* region = locate_site_by_holders(site, nodes)) sites[name] = region;
     }
-    if (site.is_retired) sites.erase(name);
   }
   return sites;
 }

@@ -39,29 +39,19 @@ bool has_job_before_copies(const CatalogState& state, const SiteState& site, con
   });
 }
 
+// Returns the site's holders that are up in another region than `region`.
+std::set<std::string> list_moved_holders(const SiteState& site, const RegionConfig& region,
+                                         const std::map<const RegionConfig*, CopyNodes>& region_nodes) {
+  std::set<std::string> holders;
+  for (const auto& [other_region, nodes] : region_nodes) {
+    for (const std::string& name : site.holders | std::views::keys) {
+      if (other_region != &region && is_up(nodes, name)) holders.insert(name);
+    }
+  }
+  return holders;
+}
+
 }  // namespace
-
-MissingCopyCounter::MissingCopyCounter(const ClusterConfig& config, const DatasetCatalog& catalog,
-                                       const NodeMonitor& monitor)
-    : copy_count_(catalog.copy_settings.copy_count()) {
-  if (copy_count_ == 0) return;
-  sites_ = locate_sites(config, catalog);
-  for (const RegionConfig& region : config.regions)
-    nodes_[&region] = monitor.describe_nodes(region, catalog.copy_settings);
-}
-
-std::size_t MissingCopyCounter::count_copies(const SiteState& site, const PartitionState& partition) const {
-  const auto region = sites_.find(site.name);
-  return region == sites_.end() ? copy_count_
-                                : count_missing_copies(site, partition, copy_count_, nodes_.at(region->second));
-}
-
-std::size_t MissingCopyCounter::count_copies(const SiteState& site) const {
-  if (copy_count_ == 0) return 0;
-  std::size_t count = 0;
-  for (const PartitionState* partition : site.list_current_partitions()) count += count_copies(site, *partition);
-  return count;
-}
 
 CopyManager::CopyManager(const ClusterConfig& config, std::uint64_t epoch, CopyManagerDependencies dependencies)
     : config_(config), epoch_(epoch), dependencies_(std::move(dependencies)), monitor_(config) {}
@@ -70,6 +60,16 @@ std::string CopyManager::get_site_error(const std::string& dataset, const std::s
   const auto errors = errors_.lock();
   const auto error = errors->find({dataset, site});
   return error == errors->end() ? std::string() : error->second;
+}
+
+void CopyManager::probe_nodes() {
+  const std::uint64_t earlier_count = started_probe_count_;
+  const std::scoped_lock lock(probe_mutex_);
+  if (probe_count_ > earlier_count) return;
+  const std::uint64_t count = ++started_probe_count_;
+  const HealthReport report = dependencies_.probe_nodes();
+  monitor_.record_probe(report, dependencies_.runtime.get_monotonic_time());
+  probe_count_ = count;
 }
 
 void CopyManager::run_probes(const std::stop_token& stop_token) {
@@ -83,13 +83,14 @@ void CopyManager::run_probes(const std::stop_token& stop_token) {
       interval = std::min(interval.value_or(kMaxProbeInterval), timeout / kProbeCountPerDeadTimeout);
     }
     if (!interval) continue;
+    // Most outages are restarts, so the interval doubles from an outage's start.
+    if (const auto outage_time = monitor_.find_latest_outage_time(); outage_time && probe_time)
+      interval = std::min(*interval, *probe_time - *outage_time);
     if (needs_probe_) interval = kMinProbeInterval;
     if (probe_time && runtime.get_monotonic_time() < *probe_time + std::max(*interval, kMinProbeInterval)) continue;
     needs_probe_ = false;
     try {
-      const HealthReport report = dependencies_.probe_nodes();
-      monitor_.record_probe(report, runtime.get_monotonic_time());
-      ++probe_count_;
+      probe_nodes();
     } catch (const std::exception& error) {
       spdlog::warn("cannot probe the nodes: {}", error.what());
     }
@@ -177,12 +178,14 @@ void CopyManager::update_nodes(const DatasetCatalog& catalog, DatasetTasks& data
   for (const RegionConfig& region : config_.regions) {
     CopyNodes nodes = monitor_.describe_nodes(region, dataset.settings);
     for (auto& [name, node] : nodes) node.assigned_site_count = site_counts[name];
-    const auto get_state = [](const auto& entry) { return entry.second.state; };
+    const auto get_state = [](const auto& entry) {
+      return std::pair(entry.second.state, entry.second.store_error.empty());
+    };
     const bool has_changed = !std::ranges::equal(nodes, dataset.nodes[&region], {}, get_state, get_state);
     dataset.nodes[&region] = std::move(nodes);
-    for (SiteTask& site : dataset.sites | std::views::values) {
-      if (has_changed && site.region == &region) site.planned_index = 0;
-    }
+    if (!has_changed) continue;
+    // A node may still hold sites of its earlier region.
+    for (SiteTask& site : dataset.sites | std::views::values) site.planned_index = 0;
   }
 }
 
@@ -198,9 +201,14 @@ proto::CatalogEntry CopyManager::plan_dataset(const DatasetCatalog& catalog, Dat
     site.planned_index = state.change_index;
     site.plan = {};
     site.region = regions.contains(name) ? regions.at(name) : nullptr;
-    if (site.region != nullptr) {
+    // The region is recorded before any copy is made.
+    if (site.region != nullptr && site.region->name != state.region) {
+      assignments.MergeFrom(plan_site_region(state, site.region->name));
+      site.planned_index = 0;
+    } else if (site.region != nullptr) {
       CopyNodes& nodes = dataset.nodes.at(site.region);
-      site.plan = plan_site_copies(state, dataset.settings.copy_count(), nodes, site.history);
+      site.plan = plan_site_copies(state, dataset.settings.copy_count(), nodes, site.history,
+                                   list_moved_holders(state, *site.region, dataset.nodes));
       for (const std::string& holder : site.plan.new_holders) ++nodes.at(holder).assigned_site_count;
     }
     assignments.MergeFrom(plan_holder_assignment(state, site.plan.new_holders));

@@ -6,30 +6,18 @@
 #include <future>
 #include <map>
 #include <memory>
+#include <mutex>
 #include <stop_token>
 #include <string>
 
 #include "catalog/catalog_leader.h"
+#include "catalog/copies/copy_planner.h"
 #include "coordinator/admission/site_location.h"
+#include "coordinator/copies/missing_copy_counter.h"
 #include "coordinator/copies/node_monitor.h"
 #include "rpc/transport.h"
 
 namespace coreset {
-
-// Counts the missing copies of one dataset, and is valid while the catalog is locked.
-class MissingCopyCounter {
- public:
-  MissingCopyCounter(const ClusterConfig& config, const DatasetCatalog& catalog, const NodeMonitor& monitor);
-
-  [[nodiscard]] std::size_t count_copies(const SiteState& site, const PartitionState& partition) const;
-  // Over the site's current partitions.
-  [[nodiscard]] std::size_t count_copies(const SiteState& site) const;
-
- private:
-  std::uint32_t copy_count_;
-  SiteRegions sites_;
-  std::map<const RegionConfig*, CopyNodes> nodes_;
-};
 
 struct CopyManagerDependencies {
   CatalogLeader& catalog;
@@ -42,7 +30,7 @@ struct CopyManagerDependencies {
 };
 
 // Executes plan_site_copies for the leader of one epoch (docs/copies.md). All of its state is a cache. A site is
-// planned again only if its catalog state, its region's nodes or the outcome of its orders have changed.
+// planned again only if its catalog state, the nodes or the outcome of its orders have changed.
 class CopyManager {
  public:
   // The references must outlive the object.
@@ -51,7 +39,8 @@ class CopyManager {
   // Returns once `stop_token` is signaled and the orders in progress have ended. Call it once.
   void maintain_copies(const std::stop_token& stop_token);
 
-  // These are thread-safe.
+  // These are thread-safe. The first returns once the monitor has a probe that began after the call.
+  void probe_nodes();
   [[nodiscard]] const NodeMonitor& get_node_monitor() const { return monitor_; }
   [[nodiscard]] std::uint64_t get_copied_bytes() const { return copied_bytes_; }
   // Returns why the site's last order failed, or the empty string.
@@ -98,7 +87,7 @@ class CopyManager {
   void finish_order(DatasetTasks& dataset, SiteTask& site);
   void update_history(const proto::CopySettings& settings, SiteTask& site) const;
   void update_nodes(const DatasetCatalog& catalog, DatasetTasks& dataset) const;
-  // Returns the entry that assigns the new holders.
+  // Returns the entry that records the sites' regions and assigns the new holders.
   proto::CatalogEntry plan_dataset(const DatasetCatalog& catalog, DatasetTasks& dataset);
   void evict_holders();
   void start_orders(bool are_urgent, const std::stop_token& stop_token);
@@ -110,6 +99,10 @@ class CopyManager {
   const std::uint64_t epoch_;
   const CopyManagerDependencies dependencies_;
   NodeMonitor monitor_;
+  // Held during a probe, so that concurrent callers share the next one.
+  std::mutex probe_mutex_;
+  // Both count the probes. They differ while one runs.
+  std::atomic<std::uint64_t> started_probe_count_ = 0;
   std::atomic<std::uint64_t> probe_count_ = 0;
   std::atomic<bool> needs_probe_ = false;
   std::atomic<std::uint64_t> copied_bytes_ = 0;

@@ -28,7 +28,7 @@ class LeaderTerm {
   [[nodiscard]] CatalogOperations& get_catalog_operations() { return catalog_operations_; }
   [[nodiscard]] JobServices& get_jobs() { return jobs_; }
   [[nodiscard]] OperationManager& get_operations() { return operations_; }
-  [[nodiscard]] const CopyManager& get_copy_manager() const { return copy_manager_; }
+  [[nodiscard]] CopyManager& get_copy_manager() { return copy_manager_; }
 
   // Returns the job as soon as its state is final, and otherwise after `timeout` or when the term ends.
   [[nodiscard]] proto::JobRecord wait_for_job(const std::string& job_id, Milliseconds timeout);

@@ -1,5 +1,7 @@
 #include "coordinator/routes/copy_routes.h"
 
+#include <fmt/ranges.h>
+
 #include <ranges>
 
 #include "catalog/copies/copy_entries.h"
@@ -20,11 +22,9 @@ proto::CopySettings add_defaults(proto::CopySettings settings) {
   return settings;
 }
 
-}  // namespace
-
-HttpResponse get_copies(const Call& call) {
+Json describe_copies(const Call& call) {
   const CopyManager& manager = call.get_term().get_copy_manager();
-  auto state = call.read_catalog();
+  const auto state = call.read_catalog();
   const DatasetCatalog& catalog = state->get_dataset(call.get_dataset());
   if (!has_version(catalog) && catalog.copy_settings.ByteSizeLong() == 0) {
     throw Error(ErrorCode::kNotFound, "dataset={:?} has neither rows nor settings", call.get_dataset());
@@ -37,23 +37,28 @@ HttpResponse get_copies(const Call& call) {
     const std::size_t count = counter.count_copies(site);
     if (count == 0) continue;
     total_count += count;
-    std::string error = manager.get_site_error(call.get_dataset(), name);
-    for (const PartitionState* partition : site.list_current_partitions()) {
-      if (counter.count_copies(site, *partition) < settings.copy_count()) continue;
-      error =
-          fmt::format("no node that is up has an undamaged copy of partition={}; start its holder, or ingest it again",
-                      partition->get_name());
-      break;
-    }
+    std::vector<std::string> errors{counter.describe_lost_partition(site), counter.describe_store_error(site)};
+    if (errors.front().empty()) errors.push_back(manager.get_site_error(call.get_dataset(), name));
+    std::erase(errors, "");
+    const std::string error = fmt::to_string(fmt::join(errors, "; "));
     sites.push_back({{"site", name}, {"missing_copy_count", count}, {"last_error", encode_name(error)}});
   }
-  state.unlock();
-  return make_json_response({{"dataset", call.get_dataset()},
-                             {"copy_count", settings.copy_count()},
-                             {"copy_mib_per_second", settings.mib_per_second()},
-                             {"dead_node_seconds", settings.dead_node_seconds()},
-                             {"missing_copy_count", total_count},
-                             {"incomplete_sites", std::move(sites)}});
+  return {{"dataset", call.get_dataset()},
+          {"copy_count", settings.copy_count()},
+          {"copy_mib_per_second", settings.mib_per_second()},
+          {"dead_node_seconds", settings.dead_node_seconds()},
+          {"missing_copy_count", total_count},
+          {"incomplete_sites", std::move(sites)}};
+}
+
+}  // namespace
+
+HttpResponse get_copies(const Call& call) {
+  const Json copies = describe_copies(call);
+  if (copies.at("copy_count") == 0 || copies.at("missing_copy_count") != 0) return make_json_response(copies);
+  // This answer permits an operator to replace the next disk, so it must not rest on an earlier probe.
+  call.get_term().get_copy_manager().probe_nodes();
+  return make_json_response(describe_copies(call));
 }
 
 HttpResponse set_copies(const Call& call) {

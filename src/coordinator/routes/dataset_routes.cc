@@ -51,10 +51,8 @@ Json encode_site(const Call& call, const std::string& name, const SiteState& sit
   std::ranges::nth_element(current.begin(), first, last, is_partition_before, &PartitionState::get_name);
   std::ranges::sort(first, last, is_partition_before, &PartitionState::get_name);
   for (const PartitionState* partition : page) {
-    std::vector<std::string> holders = list_holders(site, {&partition, 1});
-    std::ranges::sort(holders);
     Json& entry = listing["partitions"].emplace_back(encode_partition(*partition));
-    entry["holders"] = holders;
+    entry["holders"] = counter.list_holders(site, *partition);
     if (const std::string& table_id = partition->description.table_id(); !table_id.empty())
       entry["table_id"] = table_id;
     entry["missing_copy_count"] = counter.count_copies(site, *partition);
@@ -80,11 +78,13 @@ std::vector<std::string> list_site_datasets(const Call& call, bool should_undo) 
   return datasets;
 }
 
-// Returns the holders, and then the relays, that have not yet erased the site's purged rows.
-std::vector<std::string> list_pending_holders(const Call& call, const SiteState& site) {
+// Returns the holders, and then the relays, that have not yet erased the site's purged rows. Omits those that have
+// left the configuration, since they can never confirm.
+std::vector<std::string> list_pending_holders(const Call& call, const SiteState& site,
+                                              const SiteRegions& configured_nodes) {
   std::vector<std::string> nodes;
   for (const auto& [node, holder] : site.holders) {
-    if (holder.has_pending_purge()) nodes.push_back(node);
+    if (holder.has_pending_purge() && configured_nodes.contains(node)) nodes.push_back(node);
   }
   nodes.append_range(call.get_jobs().cache_notifier.list_pending_relays(get_purge_index(site)));
   return nodes;
@@ -119,10 +119,11 @@ HttpResponse delete_dataset(const Call& call) {
   const bool should_delete_jobs = call.parse_body().get_boolean("delete_jobs");
   const std::vector<std::string> job_ids =
       call.get_term().get_catalog_operations().delete_dataset(call.get_dataset(), should_delete_jobs);
+  const SiteRegions nodes = locate_nodes(call.context.config);
   std::set<std::string> pending_holders;
   for (const auto state = call.read_catalog();
        const auto& [name, site] : state->get_dataset(call.get_dataset()).sites) {
-    pending_holders.insert_range(list_pending_holders(call, site));
+    pending_holders.insert_range(list_pending_holders(call, site, nodes));
   }
   return make_json_response({{"dataset", call.get_dataset()},
                              {"deleted_job_ids", should_delete_jobs ? Json(job_ids) : Json::array()},
@@ -142,9 +143,10 @@ HttpResponse list_partitions(const Call& call) {
     listing["sites"].push_back(encode_site(call, name, *site, regions, counter));
   }
   const CacheNotifier& notifier = call.get_jobs().cache_notifier;
+  const SiteRegions nodes = locate_nodes(call.context.config);
   std::uint64_t purge_index = 0;
   for (const auto& [name, site] : catalog.sites) {
-    for (const std::string& holder : list_pending_holders(call, site)) {
+    for (const std::string& holder : list_pending_holders(call, site, nodes)) {
       listing["pending_purges"].push_back({{"site", name}, {"holder", holder}});
     }
     purge_index = std::max(purge_index, get_purge_index(site));

@@ -35,7 +35,7 @@ std::optional<proto::SiteView> read_site_view(const StoreContext& context) {
   if (!view || (view->site() == context.site && view->dataset() == context.dataset)) return view;
   throw Error(ErrorCode::kDataLoss,
               "directory {} belongs to site={} and dataset={:?}, expected {} and {:?}; restore this site's own "
-              "directory or empty it, and use `coreset ingest --replica-of` for a second copy of a site",
+              "directory or move this one away, and use `coreset ingest --replica-of` for a second copy of a site",
               context.directory.get_path().string(), view->site(), view->dataset(), context.site, context.dataset);
 }
 

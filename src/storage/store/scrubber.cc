@@ -3,8 +3,12 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <boost/scope/scope_exit.hpp>
+#include <ranges>
 
 #include "base/hash.h"
+#include "base/object_uri.h"
+#include "storage/partitions/decoded_file.h"
 #include "storage/partitions/new_object.h"
 #include "storage/partitions/object_files.h"
 #include "storage/partitions/object_sender.h"
@@ -15,11 +19,16 @@ namespace {
 constexpr Milliseconds kScanInterval{3000};
 // Adds to the interval, so that a large store's scans take a few percent of a core.
 constexpr Milliseconds kScanIntervalPerObject{2};
+// An object store charges for each request, so a node sends it one per second on average.
+constexpr Milliseconds kStatusIntervalPerRemoteFile{1000};
+// Exceeds the wait for one chunk at the lowest rate.
+constexpr Milliseconds kStallTimeout = std::chrono::minutes(2);
 constexpr Milliseconds kVerificationPeriod = std::chrono::weeks(1);
 
 struct ObjectStatus {
   std::uint64_t checksum = 0;
-  // Whether it has the files that its header implies, and none has changed since the header was written.
+  // Whether it has the files that its header implies, and none has changed since the header was written. Only the
+  // call that reads the header sets it.
   bool is_as_written = false;
 };
 
@@ -33,23 +42,51 @@ bool has_expected_files(const proto::PartitionLayout& layout, const std::vector<
          (std::ranges::none_of(layout.extents(), &proto::Extent::displaced_row_count) || has_file(kPositionExtension));
 }
 
+using RegisteredFiles = std::optional<std::vector<proto::SourceFile>>;
+
+std::vector<proto::SourceFile> list_registered_files(const proto::PartitionLayout& layout) {
+  std::vector<proto::SourceFile> files;
+  for (const proto::Extent& extent : layout.extents()) {
+    if (extent.has_registered()) files.emplace_back(extent.registered()).clear_row_group_ends();
+  }
+  return files;
+}
+
+std::int64_t count_remote_files(const RegisteredFiles& files) {
+  return files ? std::ranges::count_if(*files, [](const auto& file) { return is_object_uri(file.path()); }) : 0;
+}
+
+// Reads the header only to set `registered_files`, if that is unset. The checksum is 0 if a file is inaccessible.
 ObjectStatus read_object_status(const DatasetDirectory& directory, std::uint64_t object_id,
-                                const std::vector<std::filesystem::path>& paths, bool reads_header) {
+                                const std::vector<std::filesystem::path>& paths, RegisteredFiles& registered_files) {
+  ObjectStatus status;
+  const auto add_status = [&](const FileStatus& file) {
+    status.checksum += compute_checksum(fmt::format("{} {} {}", file.size_bytes, file.inode, file.change_time_ns));
+    report_progress();
+  };
   try {
-    ObjectStatus status;
     std::int64_t header_time_ns = 0;
     std::int64_t max_time_ns = 0;
     for (const std::filesystem::path& path : paths) {
       if (path.extension() == kIndexExtension) continue;
       const FileStatus file = directory.get_file_system().open_file(path)->get_status();
-      status.checksum += compute_checksum(fmt::format("{} {} {}", file.size_bytes, file.inode, file.change_time_ns));
+      add_status(file);
       if (path.extension() == kHeaderExtension) header_time_ns = file.change_time_ns;
       max_time_ns = std::max(max_time_ns, file.change_time_ns);
     }
-    status.is_as_written = reads_header && max_time_ns == header_time_ns &&
-                           has_expected_files(read_object_header(directory, object_id).entry().layout(), paths);
+    if (!registered_files) {
+      const proto::ObjectHeader header = read_object_header(directory, object_id);
+      registered_files = list_registered_files(header.entry().layout());
+      status.is_as_written = max_time_ns == header_time_ns && has_expected_files(header.entry().layout(), paths);
+    }
+    for (const proto::SourceFile& source : *registered_files) {
+      const FileStatus file = read_registered_status(directory.get_file_system(), source);
+      add_status(file);
+      status.is_as_written &= file == get_recorded_status(source);
+    }
     return status;
-  } catch (const Error&) {
+  } catch (const Error& error) {
+    if (error.get_code() == ErrorCode::kCancelled) throw;
     return {};
   }
 }
@@ -94,19 +131,28 @@ void Scrubber::scan_object(const StoreContext& context, const proto::SiteView& v
                            const std::vector<std::filesystem::path>& paths, bool is_requested, DatasetState& state) {
   const std::uint64_t object_id = live.object_id();
   const Milliseconds now = runtime_.get_unix_time();
+  // An object is recorded only after its checks, so that an interrupted one is repeated.
   const auto known = state.objects.find(object_id);
   const bool is_new = known == state.objects.end();
-  const ObjectStatus status = read_object_status(context.directory, object_id, paths, is_new);
-  ObjectState object = is_new ? ObjectState{status.checksum, now} : known->second;
-  if (is_requested || (is_new && !status.is_as_written) || status.checksum != object.status_checksum ||
+  ObjectState object = is_new ? ObjectState{.verification_unix_time = now} : known->second;
+  if (!is_requested && count_remote_files(object.registered_files) > 0 &&
+      runtime_.get_monotonic_time() < object.status_time + remote_file_count_ * kStatusIntervalPerRemoteFile) {
+    return;
+  }
+  const ObjectStatus status = read_object_status(context.directory, object_id, paths, object.registered_files);
+  if (is_requested || (is_new ? !status.is_as_written : status.checksum != object.status_checksum) ||
       count_periods(object_id, now) != count_periods(object_id, object.verification_unix_time) ||
       (live.is_damaged() && now >= object.verification_unix_time + object.retry_delay)) {
     const bool is_damaged = is_object_damaged(context, object_id, view.copy_settings().mib_per_second());
-    object = {status.checksum, now, is_damaged ? std::max(2 * object.retry_delay, kScanInterval) : Milliseconds(0),
-              is_damaged};
+    object.verification_unix_time = now;
+    object.retry_delay = is_damaged ? std::max(2 * object.retry_delay, kScanInterval) : Milliseconds(0);
+    object.is_damaged = is_damaged;
+    object.is_reported_unreadable = false;
     state.needs_synchronization |= is_damaged != live.is_damaged();
   }
-  state.objects[object_id] = object;
+  object.status_checksum = status.checksum;
+  object.status_time = runtime_.get_monotonic_time();
+  state.objects[object_id] = std::move(object);
 }
 
 bool Scrubber::scan_dataset(const HeldDataset& held, bool is_requested, DatasetState& state) {
@@ -132,15 +178,19 @@ bool Scrubber::scan_dataset(const HeldDataset& held, bool is_requested, DatasetS
     std::erase_if(state.objects, [&](const auto& entry) { return !object_ids.contains(entry.first); });
   }
   if (!state.needs_synchronization) return true;
-  context.directory.create_if_new();
-  std::unique_ptr<FileLock> lock = context.directory.try_lock_writer();
-  if (!lock) return true;
   proto::CatalogRequest results;
   for (const auto& [object_id, object] : state.objects) {
     if (object.is_damaged == true) results.mutable_listing()->add_damaged_object_ids(object_id);
     if (object.is_damaged == false) results.mutable_listing()->add_intact_object_ids(object_id);
   }
+  context.directory.create_if_new();
+  std::unique_ptr<FileLock> lock = context.directory.try_lock_writer();
   const std::unique_ptr<CatalogClient> catalog = open_catalog_(held.dataset, held.site);
+  if (!lock) {
+    // An ingest can hold the lock for hours, and a report of damage needs none.
+    if (!results.listing().damaged_object_ids().empty()) catalog->send_request(results);
+    return true;
+  }
   LockedDataset(context, std::move(lock), *catalog).synchronize(results);
   for (auto& [object_id, object] : state.objects) {
     object.is_damaged.reset();
@@ -173,27 +223,36 @@ void Scrubber::report_unreadable_objects(const HeldDataset& held, DatasetState& 
 }
 
 void Scrubber::scan_disk() {
-  const auto run_step = [](const auto& step) {
+  const TaskScope scope({.stop_token = get_task_context().stop_token, .progress = progress_});
+  status_.lock()->progress_time = runtime_.get_monotonic_time();
+  // Remains if an exception ends the scan.
+  std::string scan_error = "its last scan was interrupted";
+  const boost::scope::scope_exit end_scan([&] { *status_.lock() = {.error = std::move(scan_error)}; });
+  std::string step_error;
+  const auto run_step = [&](const auto& step) {
     try {
       step();
       return true;
     } catch (const Error& error) {
       if (error.get_code() == ErrorCode::kCancelled) throw;
       spdlog::debug("cannot yet verify the store: {}", error.what());
+      if (step_error.empty()) step_error = fmt::format("cannot verify its store: {}", error.what());
       return false;
     }
   };
-  run_step([&] {
-    for (const DatasetDirectory& directory : store_.list_directories()) {
+  std::vector<DatasetDirectory> directories;
+  run_step([&] { directories = store_.list_directories(); });
+  for (const DatasetDirectory& directory : directories) {
+    run_step([&] {
       const std::optional<proto::SiteView> view = read_view(directory);
-      if (!view || !view->has_copy_settings()) continue;
+      if (!view || !view->has_copy_settings()) return;
       // Another site's disk has its views in the wrong directories.
       if (store_.locate_site(view->site()).locate_dataset(view->dataset()).directory.get_path() ==
           directory.get_path()) {
         datasets_[{view->dataset(), view->site()}];
       }
-    }
-  });
+    });
+  }
   const std::set<HeldDataset> requests = std::exchange(*requests_.lock(), {});
   for (auto entry = datasets_.begin(); entry != datasets_.end();) {
     bool is_needed = true;
@@ -202,6 +261,22 @@ void Scrubber::scan_disk() {
     }
     entry = is_needed ? std::next(entry) : datasets_.erase(entry);
   }
+  remote_file_count_ = 0;
+  for (const DatasetState& state : datasets_ | std::views::values) {
+    for (const ObjectState& object : state.objects | std::views::values)
+      remote_file_count_ += count_remote_files(object.registered_files);
+  }
+  scan_error = std::move(step_error);
+}
+
+std::string Scrubber::get_error() {
+  const Milliseconds now = runtime_.get_monotonic_time();
+  const auto status = status_.lock();
+  if (!status->progress_time) return status->error;
+  if (const std::uint64_t value = progress_->get_value(); std::exchange(status->progress_value, value) != value)
+    status->progress_time = now;
+  if (now - *status->progress_time < kStallTimeout) return status->error;
+  return fmt::format("its scan has made no progress for timeout_ms={}", kStallTimeout.count());
 }
 
 void Scrubber::run_scans(const std::stop_token& stop_token) {

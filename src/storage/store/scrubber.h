@@ -2,17 +2,22 @@
 
 #include <cstdint>
 #include <map>
+#include <memory>
 #include <optional>
 #include <set>
+#include <string>
+#include <vector>
 
 #include "base/guarded.h"
 #include "base/rate_limiter.h"
+#include "base/task_context.h"
 #include "storage/store/segment_store.h"
 
 namespace coreset {
 
 // Finds the missing and damaged objects of the datasets that have a copy_count, and reports them to the catalog
-// (docs/copies.md). It reads an object in full if one of its files has changed, on request, and once a week.
+// (docs/copies.md). It reads an object in full if one of its stored or registered files has changed, on request, and
+// once a week.
 class Scrubber {
  public:
   // The references must outlive the object. `store` is the node's.
@@ -27,10 +32,24 @@ class Scrubber {
   // Calls that every few seconds, until `stop_token` is signaled.
   void run_scans(const std::stop_token& stop_token);
 
+  // Returns why the disk may have damage that the catalog lacks: no scan has ended, the last one has failed, or the
+  // current one makes no progress. Otherwise returns the empty string. Thread-safe.
+  [[nodiscard]] std::string get_error();
+
  private:
+  struct ScanStatus {
+    std::string error = "its disk is not yet scanned";
+    std::uint64_t progress_value = 0;
+    // When progress_value was first seen. Unset between scans.
+    std::optional<Milliseconds> progress_time;
+  };
   struct ObjectState {
-    // Covers the names and the status of its files, except the index.
+    // From its header, once that was readable.
+    std::optional<std::vector<proto::SourceFile>> registered_files;
+    // Covers the status of its stored and registered files, except the index.
     std::uint64_t status_checksum = 0;
+    // Of the last status check.
+    Milliseconds status_time{};
     Milliseconds verification_unix_time{};
     // Doubles while the object stays damaged. Registered files can return without any change in the store.
     Milliseconds retry_delay{};
@@ -46,7 +65,7 @@ class Scrubber {
     bool needs_synchronization = false;
   };
 
-  // Returns false if the dataset no longer needs scans.
+  // Returns false if the dataset no longer needs scans. Throws if it cannot report what it has found.
   bool scan_dataset(const HeldDataset& held, bool is_requested, DatasetState& state);
   void report_unreadable_objects(const HeldDataset& held, DatasetState& state);
   void scan_object(const StoreContext& context, const proto::SiteView& view, const proto::LiveObject& live,
@@ -59,7 +78,11 @@ class Scrubber {
   Guarded<std::set<HeldDataset>> requests_;
   // Outlive their directories, so that a removed one is noticed.
   std::map<HeldDataset, DatasetState> datasets_;
+  // Of the registered files in object stores, as of the last scan.
+  std::int64_t remote_file_count_ = 0;
   RateLimiter rate_limiter_;
+  const std::shared_ptr<ProgressCounter> progress_ = std::make_shared<ProgressCounter>();
+  Guarded<ScanStatus> status_;
 };
 
 }  // namespace coreset
