@@ -115,6 +115,9 @@ class Database {
   // Returns the space that further values may take, or nothing if the back end cannot tell.
   [[nodiscard]] virtual std::optional<std::uint64_t> get_free_bytes() { return std::nullopt; }
 
+  // Removes tables with damaged pages, if DROP TABLE cannot. Not fenced, so only for a back end with a process lock.
+  virtual void discard_tables(const std::vector<std::string>& /*names*/) {}
+
   // Removes the copies of deleted values from the write-ahead log, if the back end controls it.
   virtual void truncate_log() {}
 };

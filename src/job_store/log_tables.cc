@@ -1,5 +1,7 @@
 #include "job_store/log_tables.h"
 
+#include <fmt/ranges.h>
+
 #include "base/error.h"
 #include "base/hash.h"
 #include "job_store/fenced_database.h"
@@ -11,6 +13,7 @@ namespace coreset {
 namespace {
 
 constexpr std::int64_t kRowsPerQuery = 4096;
+const std::vector<std::string> kTableNames = {"log_state", "log_entries"};
 
 std::int64_t encode_integer(std::uint64_t value) { return static_cast<std::int64_t>(value); }
 
@@ -25,13 +28,15 @@ std::string encode_state(const ReplicaState& state) {
 }
 
 // A failover to an asynchronous replica can remove entries, and keep the lease.
-void check_stored_entry(Transaction& transaction, const proto::LogPosition& position) {
-  if (position.index() > 0 && transaction
-                                  .execute("SELECT 1 FROM log_entries WHERE entry_index = $1 AND hash = $2",
-                                           {encode_integer(position.index()), encode_integer(position.hash())})
-                                  .empty()) {
-    throw Error(ErrorCode::kDataLoss, "the job store has lost the catalog log's entry at index={}", position.index());
-  }
+bool has_entry(Transaction& transaction, const proto::LogPosition& position) {
+  return position.index() == 0 || !transaction
+                                       .execute("SELECT 1 FROM log_entries WHERE entry_index = $1 AND hash = $2",
+                                                {encode_integer(position.index()), encode_integer(position.hash())})
+                                       .empty();
+}
+
+Error make_lost_entry_error(std::uint64_t index) {
+  return {ErrorCode::kDataLoss, "the job store has lost the catalog log's entry at index={}", index};
 }
 
 }  // namespace
@@ -81,18 +86,23 @@ void LogTables::read_entries(EntryChain& chain) const {
   }
 }
 
-ReplicaState LogTables::load_state() {
-  ReplicaState state = read_location();
-  const std::vector<SqlRow> rows =
-      FencedDatabase(database_, epoch_).run_durable_query("SELECT key, checksum, value FROM log_state");
+void LogTables::read_state(ReplicaState& state) const {
+  const FencedDatabase database(database_, epoch_);
+  // A crash can interrupt their replacement.
+  if (database
+          .run_query(fmt::format("WITH tables (name) AS ({}) SELECT name FROM tables WHERE name IN ('{}')",
+                                 database.get_dialect().list_tables, fmt::join(kTableNames, "', '")))
+          .size() != kTableNames.size()) {
+    throw Error(ErrorCode::kDataLoss, "a table is missing");
+  }
   read_entries(state.chain);
-  last_position_ = state.chain.get_last_position();
+  const std::vector<SqlRow> rows = database.run_durable_query("SELECT key, checksum, value FROM log_state");
   proto::LogReply stored;
   try {
     stored = parse_optional_message<proto::LogReply>(rows).value_or(stored);
   } catch (const Error&) {
     state.damage = "the job store's table log_state is damaged";
-    return state;
+    return;
   }
   state.promised_epoch = stored.promised_epoch();
   if (stored.last().index() != state.chain.get_entry_count() || !state.chain.has_position(stored.last())) {
@@ -101,14 +111,40 @@ ReplicaState LogTables::load_state() {
   } else if (stored.location() == state.location) {
     state.replica_id = stored.replica_id();
   }
+}
+
+ReplicaState LogTables::load_state() {
+  ReplicaState state = read_location();
+  try {
+    read_state(state);
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::kDataLoss) throw;
+    has_damaged_tables_ = true;
+    state.damage = fmt::format("the job store's replica of the catalog log is damaged: {}", error.what());
+  }
+  last_position_ = state.chain.get_last_position();
   return state;
 }
 
 void LogTables::store_state(const ReplicaState& state, std::uint64_t kept_count) {
   const EntryChain& chain = state.chain;
   const std::string value = encode_state(state);
+  if (has_damaged_tables_) {
+    kept_count = 0;
+    database_.discard_tables(kTableNames);
+  }
+  // Otherwise, kDataLoss is about the lease's table or a lost entry.
+  bool is_accessing_tables = false;
   const auto write_state = [&](Transaction& transaction) {
-    check_stored_entry(transaction, chain.get_position(kept_count));
+    is_accessing_tables = true;
+    if (!has_entry(transaction, chain.get_position(kept_count))) {
+      is_accessing_tables = false;
+      throw make_lost_entry_error(kept_count);
+    }
+    if (has_damaged_tables_) {
+      for (const std::string& name : kTableNames) transaction.execute("DROP TABLE IF EXISTS " + name);
+      create_tables(transaction);
+    }
     transaction.execute_deferred("DELETE FROM log_entries WHERE entry_index > $1", {encode_integer(kept_count)});
     std::vector<SqlParameters> rows;
     for (std::uint64_t index = kept_count + 1; index <= chain.get_entry_count(); ++index) {
@@ -119,14 +155,21 @@ void LogTables::store_state(const ReplicaState& state, std::uint64_t kept_count)
     transaction.execute_deferred("DELETE FROM log_state");
     transaction.insert_rows("log_state", {{"replica", compute_sql_checksum(value), SqlBytes{value}}});
   };
-  FencedDatabase(database_, epoch_).run_write_transaction(write_state, Access::kReservedWrite);
+  try {
+    FencedDatabase(database_, epoch_).run_write_transaction(write_state, Access::kReservedWrite);
+  } catch (const Error& error) {
+    // A write reads pages that load_state does not, such as those of an index.
+    has_damaged_tables_ |= error.get_code() == ErrorCode::kDataLoss && is_accessing_tables;
+    throw;
+  }
+  has_damaged_tables_ = false;
   last_position_ = chain.get_last_position();
 }
 
 void LogTables::check_ownership() {
   check_lease_epoch(database_, epoch_);
   FencedDatabase(database_, epoch_).run_read_transaction([&](Transaction& transaction) {
-    check_stored_entry(transaction, last_position_);
+    if (!has_entry(transaction, last_position_)) throw make_lost_entry_error(last_position_.index());
   });
 }
 

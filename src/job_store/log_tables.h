@@ -35,12 +35,16 @@ class LogTables final : public LogStorage {
   [[nodiscard]] ReplicaState read_location() const;
   // Appends the stored entries up to the first that is missing or damaged.
   void read_entries(EntryChain& chain) const;
+  // Throws kDataLoss if a table is missing or has a damaged page.
+  void read_state(ReplicaState& state) const;
 
   Database& database_;
   std::atomic<std::uint64_t> epoch_;
   std::filesystem::path sqlite_path_;
   // Of the last state that was loaded or stored.
   proto::LogPosition last_position_;
+  // The next write creates the tables again.
+  bool has_damaged_tables_ = false;
 };
 
 }  // namespace coreset

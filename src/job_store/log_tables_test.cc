@@ -79,6 +79,16 @@ TEST_P(LogTablesTest, DamagedReplicaKeepsItsValidEntriesUnderANewId) {
   }
 }
 
+TEST_P(LogTablesTest, MissingTableIsCreatedAgain) {
+  for (const char* statement : {"DROP TABLE log_state", "DROP TABLE log_entries"}) {
+    run_statement(statement);
+    LogTables tables = open_tables();
+    EXPECT_THAT(tables.load_state().damage, testing::HasSubstr("a table is missing"));
+    tables.store_state(state, 0);
+    EXPECT_EQ(describe_state(open_tables().load_state()), describe_state(state));
+  }
+}
+
 TEST_P(LogTablesTest, StateFromAnotherLocationHasNoId) {
   state.location = "elsewhere";
   open_tables().store_state(state, state.chain.get_entry_count());

@@ -106,6 +106,16 @@ class SqliteDatabase final : public Database {
     return error ? std::nullopt : std::optional(size_bytes + get_log_size());
   }
 
+  // DROP TABLE would read the tables' pages in order to free them. VACUUM copies only the other tables.
+  void discard_tables(const std::vector<std::string>& names) override {
+    const auto lock = lock_writer();
+    const std::unique_ptr<SqliteConnection> connection = connect();
+    connection->execute("PRAGMA writable_schema=ON");
+    for (const std::string& name : names) connection->execute("DELETE FROM sqlite_schema WHERE tbl_name = $1", {name});
+    connection->execute("PRAGMA writable_schema=RESET");
+    connection->execute("VACUUM");
+  }
+
   void truncate_log() override {
     if (run_checkpoint(kReserveSizeBytes)) return;
     throw Error(ErrorCode::kUnavailable, "cannot truncate the job store's log (path={}): it has a reader", path_);

@@ -13,6 +13,8 @@ namespace {
 
 constexpr std::array<char, 12> kMagic = {'c', 'o', 'r', 'e', 's', 'e', 't', ' ', 'l', 'o', 'g', '\n'};
 constexpr std::uint32_t kFormatVersion = 1;
+// Allocated beyond the file's end, so that a full disk still takes the thousands of drops and deletions that free it.
+constexpr std::uint64_t kReserveSizeBytes = 1 << 20;
 
 struct FileHeader {
   std::array<char, 12> magic = kMagic;
@@ -127,8 +129,13 @@ ReplicaState LogFile::load_state() {
   file_->sync_contents();
   file_system_.sync_directory(directory_);
   if (end_.size_bytes > header.synced_size_bytes) write_file_header(*file_, end_.size_bytes);
-  status_ = file_->get_status();
+  finish_write();
   return state;
+}
+
+void LogFile::finish_write() {
+  file_->reserve_space(end_.size_bytes, kReserveSizeBytes);
+  status_ = file_->get_status();
 }
 
 void LogFile::check_ownership() {
@@ -177,7 +184,7 @@ void LogFile::append_record(const ReplicaState& state, std::uint64_t kept_count)
     status_ = file_->get_status();
     throw;
   }
-  status_ = file_->get_status();
+  finish_write();
 }
 
 void LogFile::rewrite_file(const ReplicaState& state) {
@@ -196,8 +203,8 @@ void LogFile::rewrite_file(const ReplicaState& state) {
   file->sync_contents();
   file_system_.rename_file(pending_path, path_);
   file_ = std::move(file);
-  status_ = file_->get_status();
   end_ = end;
+  finish_write();
   // Until the name is durable, a record must not be appended to this file.
   needs_rewrite_ = true;
   file_system_.sync_directory(directory_);

@@ -38,6 +38,8 @@ class LogFile final : public LogStorage {
   static End write_record(File& file, End end, const ReplicaState& state, std::uint64_t kept_count,
                           SerializedEntries entries);
   void lock_directory();
+  // Ends an access that has made the records up to end_ durable.
+  void finish_write();
   void append_record(const ReplicaState& state, std::uint64_t kept_count);
   void rewrite_file(const ReplicaState& state);
 

@@ -1,5 +1,7 @@
 """A log of two members, one of whose disks is full."""
 
+import itertools
+import os
 import shutil
 import subprocess
 
@@ -41,12 +43,36 @@ def test_full_job_store_lets_jobs_be_cancelled_and_deleted(tmp_path, volume):
         assert [job["job_id"] for job in client.list_jobs()] == [waiting_job_id]
 
 
+def start_relay_on_volume(cluster, volume):
+    cluster.get_disk("relay-0").parent.mkdir()
+    cluster.get_disk("relay-0").symlink_to(volume)
+    cluster.start_nodes()
+    cluster.wait_for_members()
+
+
+def test_full_relay_disk_takes_drops_and_a_restart(tmp_path, volume):
+    with LogCluster(tmp_path, 1) as cluster:
+        start_relay_on_volume(cluster, volume)
+        path = volume / "catalog.replica"
+        fill_volume(volume)
+        max_size_bytes = path.stat().st_size + 2 * os.statvfs(volume).f_bsize
+        for index in itertools.takewhile(lambda _: path.stat().st_size <= max_size_bytes, itertools.count()):
+            cluster.ingest_rows("site-0", f"day-{index}")
+            cluster.run_command("drop-partition", "--purge", f"day-{index}", site="site-0")
+        cluster.kill_nodes("main", "relay-0")
+        cluster.start_nodes("relay-0", "main")
+        cluster.ingest_rows("site-0", "monday")
+        assert cluster.list_partitions() == {("site-0", "monday")}
+
+
 def test_full_relay_disk_is_named_and_keeps_its_replica(tmp_path, volume):
     with LogCluster(tmp_path, 1) as cluster:
-        cluster.get_disk("relay-0").parent.mkdir()
-        cluster.get_disk("relay-0").symlink_to(volume)
-        cluster.start_nodes()
+        start_relay_on_volume(cluster, volume)
+        # Frees the space that is reserved beyond the file's end.
+        cluster.kill_nodes("relay-0")
+        os.truncate(volume / "catalog.replica", (volume / "catalog.replica").stat().st_size)
         fill_volume(volume)
+        cluster.start_nodes("relay-0")
         days = []
 
         # The file's last page takes a few more entries.

@@ -41,6 +41,7 @@ def test_lost_quorum_stops_commits_but_not_reads(tmp_path):
             cluster.ingest_rows(*TUESDAY, retry_seconds=0)
         assert cluster.list_partitions() == {MONDAY}
         assert "cannot commit, so ingests and new jobs wait" in cluster.run_command("nodes")
+        assert "cannot commit to the catalog log" in cluster.get_log_error("main")
         assert cluster.is_ready("main")
         metrics = cluster.send_request("main", "/metrics")[1].splitlines()
         assert "coreset_catalog_log_can_commit 0" in metrics

@@ -1,7 +1,9 @@
 """A restored, empty, damaged or lost job store loses no commit."""
 
 import shutil
+import sqlite3
 import subprocess
+from contextlib import closing
 
 import numpy as np
 import pytest
@@ -10,6 +12,7 @@ from log_cluster import LogCluster, PostgresqlStore, SqliteStore
 import coreset
 from harness.product import CommandError, run_command
 from history.postgresql import PostgresqlServer
+from polling import wait_until
 
 ON_BOTH_STORES = pytest.mark.parametrize("store_kind", ["sqlite", "postgresql"])
 
@@ -72,6 +75,61 @@ def test_job_store_fault_loses_no_command(tmp_path, store_kind, region_count, fa
         cluster.replace_disk(cluster.relays[-1])
         cluster.start_nodes("main")
         assert cluster.list_partitions() == {(site, "tuesday")}
+
+
+@pytest.mark.parametrize("table", ["log_entries", "log_state"])
+@pytest.mark.parametrize("object_type", ["table", "index"])
+def test_zeroed_page_of_the_job_stores_replica_is_repaired(tmp_path, table, object_type):
+    with LogCluster(tmp_path, 1) as cluster:
+        path = cluster.stores["main"].path
+        cluster.start_nodes()
+        cluster.ingest_rows("site-0", "monday")
+        report = cluster.run_job()
+        cluster.kill_nodes("main")
+        with closing(sqlite3.connect(path)) as database:
+            database.execute("PRAGMA wal_checkpoint(TRUNCATE)")
+            query = (
+                "SELECT (rootpage - 1) * page_size FROM sqlite_schema, pragma_page_size WHERE (tbl_name, type) = (?, ?)"
+            )
+            (offset,) = database.execute(query, (table, object_type)).fetchone()
+        with path.open("r+b") as file:
+            file.seek(offset)
+            file.write(bytes(4096))
+
+        cluster.start_nodes("main")
+        assert cluster.create_client().fetch_report(report["job_id"])["digest"] == report["digest"]
+        cluster.ingest_rows("site-0", "tuesday")
+        cluster.wait_for_members()
+        cluster.kill_nodes("main")
+        cluster.replace_disk("relay-0")
+        cluster.start_nodes("main")
+        assert cluster.list_partitions() == {("site-0", "monday"), ("site-0", "tuesday")}
+
+
+def test_coordinator_leads_while_a_backup_reads_the_job_store_after_a_purge(tmp_path):
+    with LogCluster(tmp_path, 1) as cluster:
+        cluster.start_nodes()
+        for partition in ("monday", "tuesday"):
+            cluster.ingest_rows("site-0", partition)
+        cluster.run_command("drop-partition", "--purge", "monday", site="site-0")
+        with closing(sqlite3.connect(cluster.stores["main"].path)) as reader:
+            reader.execute("BEGIN")
+            reader.execute("SELECT count(*) FROM jobs").fetchall()
+            cluster.kill_nodes("main")
+            cluster.start_nodes("main")
+            assert count_job_rows(cluster) == 300
+
+
+@pytest.mark.xfail(strict=True, reason="the missing relay may have a job deletion that a restored job store lacks")
+def test_restarted_coordinator_serves_results_while_one_of_two_relays_is_down(tmp_path):
+    with LogCluster(tmp_path, 2) as cluster:
+        cluster.start_nodes()
+        cluster.ingest_rows("site-0", "monday")
+        job_id = cluster.run_job()["job_id"]
+        cluster.kill_nodes("main", "relay-1")
+        cluster.start_nodes("main")
+        wait_until(lambda: cluster.is_ready("main") or cluster.get_log_error("main"))
+        assert cluster.send_request("main", f"/v1/jobs/{job_id}/report.json")[0] == 200
 
 
 @ON_BOTH_STORES

@@ -112,7 +112,13 @@ void CatalogOperations::recover_jobs() {
     datasets.insert(record.specification().parameters().dataset());
   }
   for (const std::string& dataset : datasets) refuse_jobs_with_dead_partitions(jobs_.lifecycle, catalog_, dataset);
-  enforce_all_revocations();
+  try {
+    enforce_all_revocations();
+  } catch (const Error& error) {
+    // A backup keeps the deleted bytes in the store's files. No job reads them, and maintain_jobs tries again.
+    if (error.get_code() != ErrorCode::kUnavailable) throw;
+    spdlog::warn("cannot yet erase the cached rows of purged partitions: {}", error.what());
+  }
 }
 
 void CatalogOperations::apply_job_changes() {

@@ -39,22 +39,24 @@ std::string describe_store_error(const ApiContext& context) {
   return error.empty() || context.caller.is_reader ? error : "the job store is unusable; send a token to see the cause";
 }
 
-std::string describe_log_error(const ApiContext& context) {
-  const std::string& error = context.leadership.log_error;
+std::string describe_log_error(const ApiContext& context, const std::string& error) {
   return error.empty() || context.caller.is_reader ? error
-                                                   : "the catalog log is not recovered; send a token to see the cause";
+                                                   : "the catalog log is unavailable; send a token to see the cause";
 }
 
 HttpResponse get_health(const Call& call) {
+  const Leadership& leadership = call.context.leadership;
+  const std::string& log_error = leadership.term ? leadership.commit_error : leadership.log_error;
   return make_json_response({{"name", call.context.node_name},
-                             {"is_leader", call.context.leadership.term != nullptr},
+                             {"is_leader", leadership.term != nullptr},
                              {"leader", encode_leader(call.context)},
                              {"job_store_error", encode_name(describe_store_error(call.context))},
-                             {"catalog_log_error", encode_name(describe_log_error(call.context))}});
+                             {"catalog_log_error", encode_name(describe_log_error(call.context, log_error))}});
 }
 
 HttpResponse get_readiness(const Call& call) {
-  for (const std::string& error : {describe_store_error(call.context), describe_log_error(call.context)}) {
+  for (const std::string& error :
+       {describe_store_error(call.context), describe_log_error(call.context, call.context.leadership.log_error)}) {
     if (!error.empty()) throw Error(ErrorCode::kUnavailable, "{}", error);
   }
   std::ignore = call.get_term();

@@ -47,6 +47,8 @@ class File {
   // to the file may change them at any time, but reading them never fails.
   [[nodiscard]] virtual std::unique_ptr<MappedRegion> map_contents() = 0;
   virtual void write_at(std::uint64_t offset, std::string_view bytes) = 0;
+  // Tries to allocate the disk blocks of a range for later writes, without changing the file's size.
+  virtual void reserve_space(std::uint64_t /*offset*/, std::uint64_t /*size_bytes*/) {}
   // Starts to write the contents to the disk, so that the syncs of several files share their waits.
   virtual void start_writeback() {}
   // Makes the contents durable, but not the directory entry.

@@ -87,6 +87,10 @@ class SystemFile final : public File, public FileLock {
     write_file_range(descriptor_, offset, bytes, path_);
   }
 
+  void reserve_space(std::uint64_t offset, std::uint64_t size_bytes) override {
+    fallocate(descriptor_.get(), FALLOC_FL_KEEP_SIZE, static_cast<off_t>(offset), static_cast<off_t>(size_bytes));
+  }
+
   // sync_contents reports any error.
   void start_writeback() override {
     if (should_sync_) sync_file_range(descriptor_.get(), 0, 0, SYNC_FILE_RANGE_WRITE);
