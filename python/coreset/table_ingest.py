@@ -8,7 +8,7 @@ from collections.abc import Callable, Collection, Mapping
 from functools import partial
 from typing import TYPE_CHECKING, Any
 
-from coreset.documents import Operation, SitePartitions, TableOptions, TableReport
+from coreset.documents import Operation, TableOptions, TableReport
 from coreset.errors import CoresetError, InvalidArgumentError, WaitTimeoutError
 from coreset.table_snapshot import DataFile, TableSnapshot
 
@@ -65,16 +65,20 @@ def select_columns(snapshot: TableSnapshot, options: TableOptions) -> dict[str, 
 
 
 def assign_files(
-    snapshot: TableSnapshot, site: str, partition: str | None, is_selected: Callable[[str, str], bool]
+    snapshot: TableSnapshot,
+    site: str,
+    partition: str | None,
+    partition_filter: Callable[[str], bool] | None,
+    excluded_sites: Collection[str],
 ) -> dict[str, list[dict[str, Any]]]:
-    """Returns each site's table_files. Their order does not depend on that of the table's log."""
+    """Returns each site's table_files, also an excluded one's. Their order does not depend on the table's log."""
     files = defaultdict(list)
     for file in sorted(snapshot.files, key=lambda file: file.path):
         site_name = expand_pattern("site", site, file)
         name = file.path.rpartition("/")[2] if partition is None else expand_pattern("partition", partition, file)
-        if not is_selected(site_name, name):
+        if partition_filter is not None and not partition_filter(name):
             continue
-        if file.refusal:
+        if file.refusal and site_name not in excluded_sites:
             raise InvalidArgumentError(f"cannot ingest path={file.path} of partition={name}: {file.refusal}")
         files[site_name].append({"partition": name, "path": file.path, "size_bytes": file.size_bytes})
     return dict(files)
@@ -120,24 +124,21 @@ def run_operations(client: "Client", requests: Mapping[str, Callable[[], Operati
     return [operations[site] for site in requests]
 
 
-def check_other_sites(
-    snapshot: TableSnapshot, site: str, listing: list[SitePartitions], is_selected: Callable[[str, str], bool]
-) -> None:
-    """A call for one site changes no other, so the rows that another has of the same table would count twice."""
-    for entry in listing:
-        for partition in entry["partitions"]:
-            is_same_table = entry["site"] != site and partition.get("table_id") == snapshot.table_id
-            if is_same_table and is_selected(entry["site"], partition["name"]):
-                raise InvalidArgumentError(
-                    f"cannot ingest the table at site={site}: site={entry['site']} has its "
-                    f"partition={partition['name']}; drop the table's partitions there first"
-                )
+def list_common_partitions(files: Mapping[str, list[dict[str, Any]]], site: str, partition: str | None) -> set[str]:
+    """Returns the names that a job expects of every site: none if a name tells its site or its file."""
+    if partition is None or set(PLACEHOLDER.findall(partition)) & set(PLACEHOLDER.findall(site)):
+        return set()
+    return {file["partition"] for site_files in files.values() for file in site_files}
+
+
+def compute_digest(*values: Any) -> str:
+    return hashlib.sha256(json.dumps(values, sort_keys=True).encode()).hexdigest()[:32]
 
 
 def compute_key(snapshot: TableSnapshot, members: Mapping[str, Any]) -> str:
-    """A repetition of an earlier call then counts as its retry, and cannot undo a later snapshot."""
+    """A repetition of an earlier call then counts as its retry, and cannot undo a later command."""
     contents = {name: value for name, value in members.items() if name != "site_timeout_seconds"}
-    return hashlib.sha256(json.dumps([snapshot.revision, contents], sort_keys=True).encode()).hexdigest()[:32]
+    return compute_digest(snapshot.revision, contents)
 
 
 def ingest_snapshot(
@@ -164,23 +165,33 @@ def ingest_snapshot(
             f"partition_columns={snapshot.partition_columns}, so each file is a partition; partition the table"
         )
 
-    def is_selected(site_name: str, name: str) -> bool:
-        return site_name not in excluded_sites and (partition_filter is None or partition_filter(name))
-
-    common_members = {"register": True, **options, **select_columns(snapshot, options), "table_id": snapshot.table_id}
-    files = assign_files(snapshot, site, partition, is_selected)
-    if not files and not allow_empty:
+    columns = select_columns(snapshot, options)
+    common_members = {"register": True, **options, **columns, "table_id": snapshot.table_id}
+    files = assign_files(snapshot, site, partition, partition_filter, excluded_sites)
+    if not files.keys() - set(excluded_sites) and not allow_empty:
         raise InvalidArgumentError(
             f"no file of snapshot_id={snapshot.snapshot_id} is selected, so all rows would be dropped; check the "
             "arguments, or pass allow_empty=True"
         )
+    spans_sites = PLACEHOLDER.search(site) is not None
+    features = [snapshot.columns[name] for name in columns["feature_columns"]]
+    selection = {
+        "sequence": snapshot.sequence,
+        "digest": compute_digest(snapshot.table_id, [snapshot.revision, files] if key is None else key),
+        "has_explicit_key": key is not None,
+        "spans_sites": spans_sites,
+        "excluded_sites": sorted(excluded_sites) if spans_sites else [],
+        "partition_pattern": partition or "",
+        "is_filtered": partition_filter is not None,
+        "feature_digest": compute_digest([column.get("field_id", column["stored_names"]) for column in features]),
+    }
+    common_partitions = list_common_partitions(files, site, partition)
     listing = client.list_partitions(options.get("dataset", "default"))
     has_partitions = {entry["site"]: bool(entry["partitions"]) for entry in listing}
-    if not PLACEHOLDER.search(site):
-        check_other_sites(snapshot, site, listing, is_selected)
-        files.setdefault(site, [])
-    else:
+    if spans_sites:
         files |= {name: [] for name in has_partitions if has_partitions[name] and name not in files}
+    else:
+        files.setdefault(site, [])
     files = {name: files[name] for name in sorted(files) if name not in excluded_sites}
     if unknown_sites := sorted(files.keys() - has_partitions.keys()):
         raise InvalidArgumentError(
@@ -192,9 +203,12 @@ def ingest_snapshot(
     requests = {}
     for name, site_files in files.items():
         members = {**common_members, "sites": [name], "table_files": site_files}
+        if site_files:
+            members["table_empty_partitions"] = sorted(common_partitions - {file["partition"] for file in site_files})
         if name in versions:
             members["if_version"] = versions[name]
-        requests[name] = partial(submit_ingest, **members, key=compute_key(snapshot, members) if key is None else key)
+        site_key = compute_key(snapshot, members) if key is None else key
+        requests[name] = partial(submit_ingest, **members, table_selection=selection, key=site_key)
     operations = run_operations(client, requests)
     return {
         "snapshot_id": snapshot.snapshot_id,

@@ -38,7 +38,9 @@ class TableSnapshot:
     snapshot_id: int | None
     """A Delta table's version. None for an Iceberg table that has no snapshot yet."""
     revision: str
-    """Differs after every commit, also after a rollback to an earlier snapshot."""
+    """Differs after every commit, also after a rollback to an earlier snapshot, unless the snapshot was named."""
+    sequence: list[int]
+    """Does not decrease along the table's history."""
     columns: dict[str, ColumnMapping]
     """Those that the data files hold."""
     vector_columns: list[str]
@@ -101,6 +103,7 @@ def read_delta_snapshot(table: Any) -> TableSnapshot:
         table_id=metadata.id,
         snapshot_id=table.version(),
         revision=str(table.version()),
+        sequence=[table.version()],
         columns={field.name: map_column(field) for field in fields},
         vector_columns=[
             field.name
@@ -140,10 +143,17 @@ def read_iceberg_snapshot(table: Any, snapshot_id: int | None) -> TableSnapshot:
             refusal = f"it has file_format={file.file_format.name}, expected PARQUET"
         return DataFile(convert_location(file.file_path), file.file_size_in_bytes, values, refusal)
 
+    # Format version 1 has no sequence numbers, and a rollback takes none, so the time orders those.
+    if snapshot_id is None:
+        log = table.metadata.snapshot_log
+        sequence = [getattr(table.metadata, "last_sequence_number", 0), log[-1].timestamp_ms if log else 0]
+    else:
+        sequence = [snapshot.sequence_number or 0, snapshot.timestamp_ms]
     return TableSnapshot(
         table_id=str(table.metadata.table_uuid),
         snapshot_id=snapshot and snapshot.snapshot_id,
-        revision=table.metadata_location,
+        revision=table.metadata_location if snapshot_id is None else str(snapshot_id),
+        sequence=sequence,
         columns={
             field.name: {
                 "name": field.name,

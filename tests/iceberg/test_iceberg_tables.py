@@ -40,8 +40,8 @@ def create_table(s3_server, s3_proxy, prefix_uri, tmp_path):
     catalog = SqlCatalog("test", **properties)
     catalog.create_namespace("shop")
 
-    def create(partition_columns, schema=None):
-        table = catalog.create_table("shop.baskets", schema or make_day("", 1, 0).schema)
+    def create(partition_columns, schema=None, **options):
+        table = catalog.create_table("shop.baskets", schema or make_day("", 1, 0).schema, **options)
         with table.update_spec() as update:
             for name in partition_columns:
                 update.add_identity(name)
@@ -73,7 +73,32 @@ def test_snapshots_read_only_what_changed(s3_cluster, s3_proxy, create_table, tm
         (first, "2030-01-01"): list(range(10, 40)),
         (first, "2030-01-03"): list(range(300, 340)),
     }
-    assert ingest_table(snapshot_id=first_snapshot_id) == (120, 70, {1, 2})
+    with pytest.raises(coreset.ConflictError, match=r"2 of 2 sites failed.*superseded"):
+        ingest_table(snapshot_id=first_snapshot_id)
+    assert ingest_table(snapshot_id=first_snapshot_id, key="back") == (120, 70, {1, 2})
+
+
+@pytest.mark.parametrize("format_version", ["1", "2"])
+def test_a_retry_with_a_reloaded_table_is_refused_but_a_rollback_is_not(s3_cluster, create_table, format_version):
+    client, site = s3_cluster.client, s3_cluster.site_names[0]
+    table = create_table(["dt"], properties={"format-version": format_version})
+
+    def ingest_table(**options):
+        client.ingest_table(table, site=site, id_column="shopper", **options)
+        return client.list_partitions(site=site)[0]["row_count"]
+
+    snapshot_ids = []
+    for day in (1, 2, 3):
+        table.append(make_day(site, day, 100 * day))
+        snapshot_ids.append(table.current_snapshot().snapshot_id)
+        if day != 2:
+            assert ingest_table(snapshot_id=snapshot_ids[-1]) == 40 * day
+    for snapshot_id in snapshot_ids[:2]:
+        with pytest.raises(coreset.ConflictError, match="superseded"):
+            ingest_table(snapshot_id=snapshot_id)
+    assert ingest_table(snapshot_id=snapshot_ids[2]) == 120
+    table.manage_snapshots().rollback_to_snapshot(snapshot_ids[0]).commit()
+    assert ingest_table() == 40
 
 
 def test_columns_are_found_by_field_id(s3_cluster, create_table, tmp_path):

@@ -246,5 +246,7 @@ def test_rewritten_table_is_not_counted_at_two_sites(s3_cluster, table_directory
     write_deltalake(table_directory, rows, partition_by=["dt"], mode="overwrite")
     with pytest.raises(coreset.InvalidArgumentError, match=f"site={first} has its partition=2030-01-01"):
         client.ingest_table(DeltaTable(table_directory), site=second)
+    with pytest.raises(coreset.InvalidArgumentError, match=f"site={first} has its partition=2030-01-01"):
+        client.ingest_table(DeltaTable(table_directory), site=second, excluded_sites=[first])
     client.ingest_table(DeltaTable(table_directory), site=second, partition_filter=lambda day: day > "2030-01-01")
     assert [site["row_count"] for site in client.list_partitions()] == [40, 40]

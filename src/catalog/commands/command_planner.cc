@@ -9,6 +9,7 @@
 #include "catalog/commands/operation_plans.h"
 #include "catalog/commands/retry_rules.h"
 #include "catalog/commands/synchronization.h"
+#include "catalog/commands/table_rules.h"
 #include "catalog/state/catalog_queries.h"
 #include "catalog/state/partition_contents.h"
 
@@ -32,6 +33,8 @@ void validate_request(const proto::CatalogRequest& request) {
   check_argument(!command.is_append() || (command.puts_size() <= 1 && !command.is_replacement() && !command.is_purge()),
                  "an append has put_count={}, expected at most 1, and neither --replace nor --purge",
                  command.puts_size());
+  check_argument(!command.has_table() || (command.is_replacement() && !command.table().table_id().empty()),
+                 "a command has a table, expected a replacement with a table_id");
   check_argument(command.schema().id_type() <= 2, "id_type={}, expected at most 2", command.schema().id_type());
   boost::unordered_flat_set<ObjectId> unused_objects(request.listing().object_ids().begin(),
                                                      request.listing().object_ids().end());
@@ -209,7 +212,11 @@ void plan_first_attempt(const CatalogState& state, const CommandInput& input, pr
   change.mutable_command()->set_refusal(describe_supersession(input, difference));
   if (change.command().refusal().empty()) {
     if (!difference.is_empty()) check_not_late(input, difference);
-    check_contents(state.get_dataset(input.context.dataset), input, difference);
+    const DatasetCatalog& dataset = state.get_dataset(input.context.dataset);
+    if (input.command.has_table() && check_table_ingest(dataset, input, difference)) {
+      *change.mutable_table() = input.command.table();
+    }
+    check_contents(dataset, input, difference);
     if (try_require_name(input, difference.puts, change)) return;
     add_effects(input, difference, change);
   }

@@ -5,6 +5,7 @@
 #include <ranges>
 #include <unordered_map>
 
+#include "catalog/commands/table_rules.h"
 #include "catalog/state/partition_contents.h"
 
 namespace coreset {
@@ -53,7 +54,14 @@ void check_other_schemas(const DatasetCatalog& dataset, const CommandInput& inpu
   for (const auto& [name, site] : dataset.sites) {
     // The columns of a site without rows bind no other site, except for their number.
     if (&site == &input.site || (site.row_count == 0 && site.schema.dimension() == schema.dimension())) continue;
-    const std::string mismatch = describe_schema_mismatch(schema, site.schema);
+    std::string mismatch = describe_schema_mismatch(schema, site.schema);
+    // A table's renamed columns reach one site after another.
+    if (!mismatch.empty() && has_same_table_columns(input.command, site)) {
+      proto::DatasetSchema unnamed = site.schema;
+      unnamed.clear_vector_column();
+      unnamed.clear_feature_name_checksum();
+      mismatch = describe_schema_mismatch(schema, unnamed);
+    }
     if (mismatch.empty()) continue;
     throw Error(ErrorCode::kConflict, "cannot ingest into dataset={:?} at site={}: {} as at site={}",
                 input.context.dataset, input.context.site, mismatch, name);

@@ -136,6 +136,8 @@ const MatchedPut* find_purged_put(const CommandInput& input, const CommandDiffer
     const auto has_rows = [&](const PartitionState* other) {
       return may_have_same_rows(other->description, added) || has_same_roundings(other->description, added);
     };
+    // A table's empty partition only says that the site has no rows under that name.
+    if (added.row_count() == 0 && input.command.has_table()) continue;
     if (put.effect == PutEffect::kAddition &&
         (has_purged_name(input.site, put, known_version) || std::ranges::any_of(purged, has_rows) ||
          std::ranges::any_of(added.files(), is_purged_file))) {

@@ -11,6 +11,7 @@
 
 #include "catalog/state/operation_history.h"
 #include "catalog/state/site_state.h"
+#include "catalog/state/table_history.h"
 
 namespace coreset {
 
@@ -59,6 +60,7 @@ struct DatasetCatalog {
   // The IDs of each series' jobs, in the order of their first pins.
   std::map<std::string, std::vector<std::string>, std::less<>> series;
   proto::CopySettings copy_settings;
+  TableHistory table_history;
 };
 
 // The catalog after a sequence of entries. Performs no I/O and reads no clock. Not thread-safe.

@@ -77,6 +77,14 @@ void apply_partitions(const proto::SiteChange& change, DatasetCatalog& dataset, 
   }
 }
 
+void apply_table(std::uint64_t index, const proto::TableIngest& table, DatasetCatalog& dataset, SiteState& site) {
+  site.table = table;
+  for (PartitionState& partition : site.partitions) {
+    if (partition.is_current()) partition.description.set_table_id(table.table_id());
+  }
+  dataset.table_history.add_ingest(index, site.name, table);
+}
+
 void apply_names(std::uint64_t index, const proto::SiteChange& change, SiteState& site) {
   const std::uint64_t start_index = change.has_command() ? std::min(change.command().base_index() + 1, index) : index;
   for (const std::string& name : change.touched_names()) {
@@ -169,6 +177,7 @@ void apply_site_change(std::uint64_t index, const proto::SiteChange& change, Dat
   }
   if (change.is_deletion()) site.deletion_version = site.version;
   apply_partitions(change, dataset, site);
+  if (change.has_table()) apply_table(index, change.table(), dataset, site);
   apply_names(index, change, site);
   apply_holder(index, change, site);
   apply_retry_records(change, site);

@@ -116,6 +116,8 @@ struct SiteState {
   proto::DatasetSchema schema;
   // Of the current partitions.
   std::uint64_t row_count = 0;
+  // The last ingest of a table.
+  proto::TableIngest table;
 
   // Element i has number i + 1.
   std::vector<PartitionState> partitions;

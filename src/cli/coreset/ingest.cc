@@ -110,7 +110,8 @@ IngestReport ingest_paths(const ClusterConfig& config, ApiClient& client, const 
 }
 
 IngestReport ingest_table(const ClusterConfig& config, ApiClient& client, const std::string& site,
-                          const std::vector<TableFile>& files, SiteIngestOptions options) {
+                          const std::vector<TableFile>& files, const std::vector<std::string>& empty_partitions,
+                          SiteIngestOptions options) {
   const std::vector paths(std::from_range, files | std::views::transform(&TableFile::path));
   run_concurrently(get_system_runtime(), files.size(), kConcurrentLookupCount, [&](std::size_t index) {
     const auto& [partition, path, size_bytes] = files[index];
@@ -126,6 +127,7 @@ IngestReport ingest_table(const ClusterConfig& config, ApiClient& client, const 
     const auto open_reader = [&] { return open_row_reader(file.path, options.reader); };
     inputs[file.partition].push_back({.name = file.path.string(), .path = file.path, .open_reader = open_reader});
   }
+  for (const std::string& name : empty_partitions) inputs.try_emplace(name);
   IngestRequest request;
   for (auto& [name, partition_inputs] : inputs) request.partitions.push_back({name, std::move(partition_inputs)});
   options.replaces_other_rows = std::exchange(options.should_replace, true);

@@ -48,9 +48,10 @@ struct TableFile {
   std::uint64_t size_bytes = 0;
 };
 
-// Makes the site's dataset equal to `files`, which are its part of a snapshot of options.table_id. Reads only the
-// partitions that have changed. Refuses to remove rows from elsewhere, unless options.should_replace is set.
+// Makes the site's dataset equal to `files` and `empty_partitions`, its part of a snapshot of options.table. Reads only
+// the partitions that have changed. Refuses to remove rows from elsewhere, unless options.should_replace is set.
 IngestReport ingest_table(const ClusterConfig& config, ApiClient& client, const std::string& site,
-                          const std::vector<TableFile>& files, SiteIngestOptions options);
+                          const std::vector<TableFile>& files, const std::vector<std::string>& empty_partitions,
+                          SiteIngestOptions options);
 
 }  // namespace coreset

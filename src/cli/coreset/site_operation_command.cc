@@ -52,16 +52,20 @@ void run_ingest(const ClusterConfig& config, const NodeConfig& site, const proto
                              .should_append = parameters.append(),
                              .should_register = parameters.register_(),
                              .allows_empty_replacement = parameters.allow_empty(),
-                             .table_id = parameters.table_id(),
                              .key = parameters.key(),
                              .operation_id = operation.operation_id(),
                              .reader = decode_reader_options(parameters)}};
   options.replica_of = operation.replica_of();
+  if (parameters.has_table_id()) {
+    options.table.emplace().set_table_id(parameters.table_id());
+    *options.table->mutable_selection() = parameters.table_selection();
+  }
   if (parameters.has_if_version()) options.if_version = parameters.if_version();
   ApiClient client(config, {.keeps_connections = false, .site = site.name});
   const IngestReport report =
       parameters.has_table_id()
-          ? ingest_table(config, client, site.name, table_files, options)
+          ? ingest_table(config, client, site.name, table_files, {std::from_range, parameters.table_empty_partitions()},
+                         options)
           : ingest_paths(config, client, site.name, paths,
                          parameters.has_partition() ? std::optional(parameters.partition()) : std::nullopt, options);
   status.set_skipped_row_count(report.skipped_row_count);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <filesystem>
 
+#include "base/object_uri.h"
 #include "catalog/state/catalog_queries.h"
 #include "rpc/site_status.h"
 
@@ -26,8 +27,10 @@ std::optional<std::vector<const PartitionState*>> list_required_partitions(
   const auto names_site = [](const std::string& path) {
     return std::filesystem::path(path).lexically_normal().native().contains("{site}");
   };
+  const auto is_object = [](const proto::TableFile& file) { return is_object_uri(file.path()); };
   if (kind != proto::OPERATION_KIND_INGEST || state.get_dataset(site.dataset).copy_settings.copy_count() == 0 ||
-      !std::ranges::all_of(parameters.paths(), names_site)) {
+      !std::ranges::all_of(parameters.paths(), names_site) ||
+      !std::ranges::all_of(parameters.table_files(), is_object)) {
     return std::nullopt;
   }
   return site.list_current_partitions();

@@ -13,7 +13,7 @@ namespace coreset {
 
 // Returns configured nodes of one region, the site's own first. A drop needs none. Any holder of the job's partitions
 // can export their labels. With a copy_count, any holder can try an ingest whose paths name the site, as on shared
-// storage.
+// storage, and that of a table's objects.
 [[nodiscard]] std::vector<std::string> list_operation_holders(const CatalogState& state, const SiteRegions& nodes,
                                                               proto::OperationKind kind,
                                                               const proto::OperationParameters& parameters,

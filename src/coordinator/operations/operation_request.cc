@@ -33,8 +33,11 @@ void validate_table(const proto::OperationParameters& parameters) {
   validate_name("table_id", parameters.table_id());
   check_argument(parameters.paths().empty() && !parameters.has_partition() && parameters.sites_size() == 1,
                  "an ingest with table_id needs one entry in sites, and neither paths nor partition");
-  check_argument(!parameters.table_columns().empty() && !parameters.feature_columns().empty(),
-                 "an ingest with table_id needs table_columns and feature_columns");
+  const proto::TableSelection& selection = parameters.table_selection();
+  check_argument(!parameters.table_columns().empty() && !parameters.feature_columns().empty() &&
+                     !selection.digest().empty() && !selection.feature_digest().empty(),
+                 "an ingest with table_id needs table_columns, feature_columns and the digests of table_selection");
+  for (const std::string& name : parameters.table_empty_partitions()) validate_name("partition", name);
   for (const proto::TableFile& file : parameters.table_files()) {
     validate_name("partition", file.partition());
     validate_path("path", file.path());
@@ -55,7 +58,8 @@ void validate_parameters(proto::OperationKind kind, const proto::OperationParame
   for (const std::string& name : parameters.names()) validate_name("partition", name);
   for (const std::string& path : parameters.paths()) validate_path("path", path);
   if (kind == proto::OPERATION_KIND_INGEST) {
-    if (parameters.has_table_id() || !parameters.table_files().empty() || !parameters.table_columns().empty()) {
+    if (parameters.has_table_id() || !parameters.table_files().empty() || !parameters.table_columns().empty() ||
+        parameters.has_table_selection() || !parameters.table_empty_partitions().empty()) {
       validate_table(parameters);
     } else {
       check_argument(!parameters.paths().empty(), "paths is empty, expected at least one path");

@@ -25,6 +25,7 @@ std::string_view get_state_name(const proto::OperationRecord& record) {
 // A table's files may take megabytes, which every poll would repeat.
 Json encode_parameters(proto::OperationParameters parameters) {
   parameters.clear_table_files();
+  parameters.clear_table_empty_partitions();
   std::string text;
   const auto status =
       google::protobuf::util::MessageToJsonString(parameters, &text, {.preserve_proto_field_names = true});

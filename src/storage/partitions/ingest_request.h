@@ -49,8 +49,8 @@ struct IngestOptions {
   // Keeps a partition unread if its files' names and status and the options are those of its last ingest.
   bool skips_unchanged_files = false;
   // Set if the partitions are one snapshot of this table, and replace its earlier one.
-  std::string table_id;
-  // With `table_id`: rows from elsewhere are replaced too, instead of refusing the ingest.
+  std::optional<proto::TableIngest> table;
+  // With `table`: rows from elsewhere are replaced too, instead of refusing the ingest.
   bool replaces_other_rows = false;
   // Identifies the ingest for retries. If empty, its content does.
   std::string key;

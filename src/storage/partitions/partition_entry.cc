@@ -66,7 +66,6 @@ proto::CatalogPartition describe_partition(const proto::PartitionEntry& entry) {
   partition.set_row_count(entry.row_count());
   partition.set_max_magnitude(entry.max_magnitude());
   partition.set_total_weight(entry.total_weight());
-  partition.set_table_id(entry.layout().table_id());
   for (const proto::Extent& extent : entry.layout().extents()) {
     proto::PartitionFile& file = *partition.add_files();
     file.set_name(extent.name());

@@ -98,7 +98,6 @@ class PartitionWriter {
     if (position_writer_) position_writer_->finish_file();
     if (!layout_.has_weights()) entry_.set_total_weight(static_cast<double>(entry_.row_count()));
     *layout_.mutable_reader_options() = encode_reader_options(options_.reader, options_.should_register);
-    layout_.set_table_id(options_.table_id);
     entry_.set_float32_digest(compute_partition_digest(layout_));
     std::string source_bytes = entry_.float32_digest();
     append_value(source_bytes, rounded_term_sum_);

@@ -58,7 +58,7 @@ bool has_unchanged_inputs(const StoreContext& context, const proto::PartitionEnt
   };
   const proto::PartitionLayout& layout = stored.layout();
   std::atomic<bool> has_changed =
-      std::cmp_not_equal(layout.extents_size(), partition.inputs.size()) || layout.table_id() != options.table_id ||
+      std::cmp_not_equal(layout.extents_size(), partition.inputs.size()) ||
       layout.reader_options().SerializeAsString() !=
           encode_reader_options(options.reader, options.should_register).SerializeAsString();
   run_source_checks(context, partition.inputs.size(), has_object_sources(stored), [&](std::size_t index) {
@@ -84,6 +84,8 @@ class Ingest {
     command_.set_is_replacement(options_.should_replace);
     command_.set_is_purge(options_.should_purge);
     command_.set_allows_empty_replacement(options_.allows_empty_replacement);
+    if (options_.table) *command_.mutable_table() = *options_.table;
+    command_.set_replaces_other_rows(options_.replaces_other_rows);
     if (options_.should_append) {
       unnamed_input_ = {predict_append_name(request.partitions.front().name), request.partitions.front().inputs};
     } else {
@@ -111,7 +113,6 @@ class Ingest {
 
   IngestReport run_steps() {
     const std::uint64_t column_name_checksum = compute_column_name_checksum(dataset_.get_reply().schema());
-    check_holds_only_table();
     stage_partitions();
     describe_inputs();
     check_directories();
@@ -144,17 +145,6 @@ class Ingest {
     return target + make_unnamed_partition_name(last_number + 1);
   }
 
-  void check_holds_only_table() const {
-    if (options_.table_id.empty() || options_.replaces_other_rows) return;
-    for (const auto& [name, header] : held_) {
-      if (header->entry().row_count() == 0 || header->entry().layout().table_id() == options_.table_id) continue;
-      throw Error(ErrorCode::kConflict,
-                  "cannot ingest table_id={} into dataset={:?}: it would remove partition={}, which did not come from "
-                  "that table; use another dataset, or pass replace=True",
-                  options_.table_id, options_.dataset, name);
-    }
-  }
-
   [[nodiscard]] bool is_reported_damaged(const proto::ObjectHeader& header) const {
     return std::ranges::any_of(dataset_.get_reply().live_objects(), [&](const proto::LiveObject& live) {
       return live.is_damaged() && live.object_id() == header.entry().file_id();
@@ -168,7 +158,7 @@ class Ingest {
       return false;
     }
     return completes_without_data_loss([&] {
-      if (options_.should_replace && options_.table_id.empty() && has_data_files(task.stored->entry().layout())) {
+      if (options_.should_replace && !options_.table && has_data_files(task.stored->entry().layout())) {
         verify_object(context_, *task.stored);
       } else {
         Snapshot(context_, {}, task.stored->schema(), {&task.stored->entry()}).check_files();
@@ -312,7 +302,7 @@ class Ingest {
       const proto::PartitionEntry& stored = header->entry();
       // The files of a table's earlier snapshot may be vacuumed at any time.
       if (!stored.row_set_hash().empty())
-        return stored.row_set_hash() == staged.row_set_hash() && (!options_.table_id.empty() || !can_stand_in(*header));
+        return stored.row_set_hash() == staged.row_set_hash() && (options_.table || !can_stand_in(*header));
       // An imported partition has only the digest of its float32 roundings, and only a new one can waive their errors.
       return stored.digest() == staged.float32_digest() &&
              (options_.reader.allow_precision_loss || !can_stand_in(*header));
