@@ -163,6 +163,15 @@ void check_empty_input_is_finished(const fs::path& root) {
   check_has_no_open_file(root, root);
 }
 
+// A table's new partition appears only when its write commits.
+void check_missing_input_is_not_staged(const fs::path& path) {
+  const fs::path partition = path.has_filename() ? path : path.parent_path();
+  if (!matches_pattern(partition, "*=*")) return;
+  const fs::path parent = get_parent_input(partition);
+  if (!is_input_directory(parent)) return check_missing_input_is_not_staged(parent == partition ? "" : parent);
+  for (const fs::path& table : list_table_roots(parent)) check_has_no_staging_directory(path, table);
+}
+
 // Symbolic links are followed last, so that a file keeps its own path if it has one below `root`.
 std::vector<fs::path> list_directory_tree(const fs::path& root, const fs::path& excluded_directory) {
   std::vector<fs::path> files;
@@ -228,7 +237,9 @@ std::vector<std::vector<fs::path>> list_files_by_path(std::span<const fs::path> 
     std::vector<std::vector<fs::path>> lists;
     std::vector<fs::path> directory_files;
     for (const fs::path& path : paths) {
-      const bool is_directory = get_input_type(path) == fs::file_type::directory;
+      const fs::file_type type = get_input_type(path);
+      if (type == fs::file_type::not_found) check_missing_input_is_not_staged(path);
+      const bool is_directory = type == fs::file_type::directory;
       lists.push_back(is_directory ? list_directory_tree(path, excluded_directory) : std::vector{path});
       if (is_directory) directory_files.append_range(lists.back());
     }

@@ -125,6 +125,15 @@ def test_day_that_is_still_being_written_is_no_day_without_rows(fleet, tmp_path)
     assert fleet.list_partition_names() == [[], [], []]
 
 
+def test_day_that_exists_only_in_the_staging_directory_is_retryable(fleet, tmp_path):
+    (tmp_path / "table").mkdir()
+    with pytest.raises(coreset.InvalidArgumentError):
+        fleet.ingest_rows(fleet.A, tmp_path / "table/dt=2")
+    write_parts(tmp_path / "table", ["_temporary/0/dt=2/part-0.parquet"])
+    with pytest.raises(coreset.UnavailableError, match="unfinished write"):
+        fleet.ingest_rows(fleet.A, tmp_path / "table/dt=2")
+
+
 def test_finished_day_without_rows_is_ingested(fleet, tmp_path):
     days = [[], [".gitkeep", ".DS_Store"], ["part-0.csv", ".part-0.csv.crc", "_SUCCESS", "._SUCCESS.crc"]]
     for index, names in enumerate(days):

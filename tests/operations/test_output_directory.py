@@ -38,5 +38,9 @@ def test_predict_without_rows_fails_or_replaces_the_earlier_output(rows, tmp_pat
     with pytest.raises(CommandError):
         run_command("predict", tmp_path / "input", **options)
     (tmp_path / "input/part-0.csv").touch()
+    with pytest.raises(CommandError, match="unfinished write"):
+        run_command("predict", tmp_path / "input", **options)
+    assert options["output"].read_text() == "earlier labels"
+    (tmp_path / "input/_SUCCESS").touch()
     run_command("predict", tmp_path / "input", **options)
     assert pq.read_table(options["output"]).num_rows == 0

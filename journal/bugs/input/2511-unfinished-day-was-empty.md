@@ -7,6 +7,7 @@ a hidden file or a zero-byte file. The ingest committed an empty partition, for 
 
 **Fix.** Databricks' markers are checked for every listed directory. An input without a non-empty file is complete only if neither it nor its table has a staging directory, and each of its
 zero-byte or hidden files precedes a `_SUCCESS`. Placeholders such as `.gitkeep` are exempt, since people use them to create an empty day.
+A missing day whose table has a staging directory is retryable too.
 
 A directory that is really empty, with nothing in its table either, cannot be told from a day without rows. A hidden file beside complete files is still skipped, because a leading dot is the documented way to omit one.
 
