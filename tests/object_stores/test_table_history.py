@@ -81,7 +81,18 @@ def test_a_snapshot_covers_sites_without_a_command_but_not_excluded_ones(table):
     assert table.ingest_version(0, dataset="other")["added_row_count"] == 40
 
 
-def test_a_superseded_call_without_effect_succeeds_and_supersedes_nothing(table):
+def test_a_commit_at_an_excluded_site_does_not_make_an_earlier_snapshot_the_later_one(table):
+    table.append_days((0, 1), (1, 1))
+    table.append_days((0, 2), (1, 2))
+    table.ingest_version(1, excluded_sites=table.sites[:1])
+    table.ingest_version(0, excluded_sites=table.sites[1:])
+    with pytest.raises(coreset.ConflictError, match="superseded"):
+        table.ingest_version(0)
+    assert table.count_rows() == [40, 80]
+    assert table.ingest_version(1)["added_row_count"] == 40
+
+
+def test_a_superseded_call_without_effect_succeeds(table):
     table.append_days((0, 1))
     table.append_days((0, 2))
     for key in (None, "repair", None):
@@ -115,7 +126,7 @@ def test_rows_that_equal_the_tables_become_its_own(table):
 
 def test_a_job_does_not_wait_for_a_day_on_which_a_site_has_no_rows(table):
     def count_job_rows():
-        job = table.client.submit_job(4, first_partition="1", last_partition="3", site_timeout_seconds=30)
+        job = table.client.submit_job(4, first_partition="1", last_partition="3")
         return table.client.fetch_report(finish_job(table.client, job))["point_count"]
 
     table.append_days((0, 1), (0, 2), (0, 3), (1, 1), (1, 3))

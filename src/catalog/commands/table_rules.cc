@@ -12,16 +12,19 @@ bool has_table_rows(const PartitionState& partition, std::string_view table_id) 
          partition.description.table_id() == table_id;
 }
 
-// The first commit of a selection, at any site, gives its order. One without a commit is ordered by the table's
-// history, unless its key is the caller's, who may thus go back.
+// A caller who chooses the key may go back in the table's history.
+bool has_earlier_snapshot(const proto::TableIngest& ingest, const proto::TableIngest& other) {
+  return !ingest.selection().has_explicit_key() && ingest.table_id() == other.table_id() &&
+         std::ranges::lexicographical_compare(ingest.selection().sequence(), other.selection().sequence());
+}
+
+// Ingests are ordered by the table's history, and otherwise by their first commits, at any site.
 bool is_superseded(const DatasetCatalog& dataset, const CommandInput& input) {
   const proto::TableIngest& table = input.command.table();
-  const proto::TableSelection& selection = table.selection();
-  const std::uint64_t first_index = dataset.table_history.find_first_index(input.context.site, selection);
+  const std::uint64_t first_index = dataset.table_history.find_first_index(input.context.site, table.selection());
   return std::ranges::any_of(dataset.table_history.list_records(input.context.site), [&](const auto* record) {
-    if (first_index != 0) return record->first_index > first_index;
-    return !selection.has_explicit_key() && record->ingest.table_id() == table.table_id() &&
-           std::ranges::lexicographical_compare(selection.sequence(), record->ingest.selection().sequence());
+    return has_earlier_snapshot(table, record->ingest) ||
+           (first_index != 0 && record->first_index > first_index && !has_earlier_snapshot(record->ingest, table));
   });
 }
 
