@@ -7,6 +7,7 @@
 
 #include "algorithm/coreset/coreset_selection.h"
 #include "algorithm/reservoir/cell_factors.h"
+#include "algorithm/solver/value_range.h"
 #include "base/error.h"
 #include "base/parallel.h"
 
@@ -131,6 +132,7 @@ CoresetSample assemble_sample(std::span<const SampledPart> parts, std::size_t di
     rows[index] = part.rows.select_rows(sampled.row_indexes);
   });
   sample.rows.points = CompactRows::concatenate_rows(rows, dimension);
+  check_row_range(sample.rows);
   return sample;
 }
 

@@ -66,7 +66,7 @@ struct SampledPart {
 
 // Returns the rows of `parts`, and shares their values. With `should_match_anchors`, each anchor's ordinary rows are
 // rescaled to their weight in the coreset, and each anchor for which the sample has too few rows follows, with the
-// missing weight. So every sample has every cluster's weight, however small.
+// missing weight. So every sample has every cluster's weight, however small. Throws as check_row_range().
 CoresetSample assemble_sample(std::span<const SampledPart> parts, std::size_t dimension, bool should_match_anchors);
 
 }  // namespace coreset

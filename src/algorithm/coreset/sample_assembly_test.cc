@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "algorithm/coreset/part_searches.h"
+#include "base/error.h"
 
 namespace coreset {
 namespace {
@@ -29,7 +30,7 @@ class SampleAssemblyTest : public testing::Test {
 
   SampledPart sample_part(bool is_priority, SampleRange range) {
     const std::array precisions{RowPrecision{8}, RowPrecision{9}, RowPrecision{16}, RowPrecision{0x8001}};
-    const PartRows part{RowQuantizer(1, 0).quantize_rows({std::array{1.F, 2.F, 3.F, 4.F}.data(), 4, 1}, precisions),
+    const PartRows part{RowQuantizer(1, 0).quantize_rows({values.data(), 4, 1}, precisions),
                         RowAttributes{{0, 0, 0, 0}, {1, 1, 1, 9}, {1, 1, 0, 1}}};
     SampledPart sampled{&weights, is_priority, std::make_shared<CompactPart>(codec, part)};
     sampled.select_rows(weights.rescale_weights(part.attributes, is_priority), range);
@@ -40,6 +41,7 @@ class SampleAssemblyTest : public testing::Test {
     return assemble_sample(std::array{sample_part(is_priority, range)}, 1, /*should_match_anchors=*/true);
   }
 
+  std::array<float, 4> values{1, 2, 3, 4};
   std::shared_ptr<const PartCodec> codec = std::make_shared<PartCodec>(make_header());
   RegionWeights weights{make_anchor_weights(), 2, {1, 3}};
 };
@@ -68,6 +70,15 @@ TEST_F(SampleAssemblyTest, PriorityRowsAreCertainAndHaveTheFactorsOfTheirStrata)
   EXPECT_THAT(sample.roles, testing::Each(RowRole::kCertain));
 }
 
+TEST_F(SampleAssemblyTest, SampleWithValuesOrWeightsOutOfRangeIsAnError) {
+  std::array parts{sample_part(true, {})};
+  parts[0].weights[0] = std::numeric_limits<double>::infinity();
+  EXPECT_THROW(assemble_sample(parts, 1, /*should_match_anchors=*/true), Error);
+
+  values[0] = 1e30F;
+  EXPECT_THROW(read_rows(false, {}), Error);
+}
+
 TEST_F(SampleAssemblyTest, SearchesInAdvanceGiveEachRowOfTheSampleItsOwnResult) {
   std::array parts{sample_part(false, {.first_fraction = 0.5}), sample_part(false, {.end_fraction = 0.5}),
                    sample_part(true, {})};
@@ -75,8 +86,9 @@ TEST_F(SampleAssemblyTest, SearchesInAdvanceGiveEachRowOfTheSampleItsOwnResult) 
   const CompactRows rows = assemble_sample(parts, 1, /*should_match_anchors=*/true).rows.points;
   PartSearches searches;
 
-  for (const std::array<double, 3>& values : {std::array<double, 3>{1, 4, 90}, std::array<double, 3>{80, 3, 0}}) {
-    const Float64MatrixView centers{values.data(), values.size(), 1};
+  for (const std::array<double, 3>& center_values :
+       {std::array<double, 3>{1, 4, 90}, std::array<double, 3>{80, 3, 0}}) {
+    const Float64MatrixView centers{center_values.data(), center_values.size(), 1};
     // A whole group, and one that lacks a part.
     searches.add_parts(std::span(parts).first(2), centers);
     const SearchResult result = searches.search_sample(parts, rows, centers);

@@ -1,12 +1,14 @@
 #include "algorithm/refinement/moment_merger.h"
 
 #include <algorithm>
+#include <cmath>
 #include <functional>
 #include <ranges>
 
 #include "algorithm/clusters/compact_totals.h"
 #include "algorithm/coreset/row_attributes.h"
 #include "algorithm/refinement/refinement_messages.h"
+#include "algorithm/solver/value_range.h"
 #include "base/error.h"
 #include "base/parallel.h"
 #include "codec/difference_codec.h"
@@ -27,6 +29,9 @@ ValidatedCost decode_validated_cost(const proto::RegionMoments& reply) {
                  ValidatedCost::kGroupCount);
   ValidatedCost cost{.fitted_cost = reply.fitted_cost()};
   std::ranges::copy(reply.group_costs(), cost.group_costs.begin());
+  const double total_cost = cost.fitted_cost + sum_values(cost.group_costs);
+  check_argument(std::isfinite(total_cost), "cannot merge moments: validated_cost={}, expected a finite value",
+                 total_cost);
   return cost;
 }
 
@@ -110,6 +115,7 @@ MergedClusters MomentMerger::merge_replies(std::span<const proto::RegionMoments>
     const std::span<double> mean = clusters.moments.means.get_row(cluster);
     for (std::size_t column = 0; column < mean.size(); ++column) mean[column] += sum[column] / weights_[cluster];
   });
+  check_moment_range(clusters.moments);
   return clusters;
 }
 

@@ -15,6 +15,7 @@
 #include "algorithm/segments/segment_matching.h"
 #include "algorithm/solver/coreset_solver.h"
 #include "algorithm/solver/row_solver.h"
+#include "algorithm/solver/value_range.h"
 #include "base/matrix_operations.h"
 #include "base/value_scale.h"
 #include "coordinator/results/stored_centers.h"
@@ -44,6 +45,7 @@ class ScaledCoreset final : public CoresetSampler {
   [[nodiscard]] CoresetSample read_rows(SampleRange range) override {
     CoresetSample sample = reader_->read_rows(range);
     sample.rows.points = sample.rows.points.scale_rows(value_scale_);
+    check_row_range(sample.rows);
     return sample;
   }
 
