@@ -47,7 +47,9 @@ def test_recluster_converges_merged_centers_if_few_are_merged():
     assert measure_cost_ratio(generate_anisotropic_rows(seed=12, row_count=60_000), k=28) <= MAX_COST_RATIO
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the coreset is too small to rank the local optima")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the local optima differ by 3%, and a search finds the best by chance"
+)
 def test_recluster_finds_a_good_local_optimum_on_uniform_rows():
     rows = np.random.default_rng(101).random((120_000, 4)).astype(np.float32)
     assert measure_cost_ratio(rows, k=40, source_k=64, epsilon=0.2) <= MAX_COST_RATIO

@@ -56,7 +56,7 @@ RefineOutcome choose_centers(const proto::CenterSolution& solution, const Initia
     }
   });
   RefineOutcome cold = refine_solution(cold_solution, byte_limit - std::min(byte_limit, link_bytes));
-  const CostComparison comparison = compare_costs(warm.clusters.validated_cost, cold.clusters.validated_cost);
+  const CostComparison comparison = compare_costs(warm.clusters, cold.clusters);
   return finish_cold_solve(std::move(comparison.is_rival_better() ? cold : warm));
 }
 

@@ -162,38 +162,42 @@ WeightedPoints draw_two_groups(std::size_t row_count, double first_share, std::u
   return rows;
 }
 
-TEST(CenterChoiceTest, ColdSolutionWinsInFewDimensionsOnlyIfGroupSharesChange) {
-  const SolverOptions options{.k = 200, .seed = 10};
-  const auto run_job = [&](double first_share, std::uint64_t seed, const Float64Matrix& centers) {
-    return run_test_job(draw_two_groups(1400 * options.k, first_share, seed), 600 * options.k, options,
-                        {.centers = centers});
-  };
-  const Float64Matrix centers = run_job(0.5, 10, {}).clusters.centers;
+constexpr std::size_t kTwoGroupsK = 200;
 
+// Returns a job with `seed` on new rows with `first_share`. If `is_warm`, it starts from a job on equal shares.
+TestRefinement run_two_groups_job(double first_share, std::uint64_t seed, bool is_warm) {
+  const auto run_job = [&](double share, std::uint64_t row_seed, const InitialCenters& initial) {
+    return run_test_job(draw_two_groups(1400 * kTwoGroupsK, share, row_seed), 600 * kTwoGroupsK,
+                        {.k = kTwoGroupsK, .seed = seed}, initial);
+  };
+  return run_job(first_share, seed + 1,
+                 {.centers = is_warm ? run_job(0.5, seed, {}).clusters.centers : Float64Matrix()});
+}
+
+TEST(CenterChoiceTest, ColdSolutionWinsInFewDimensionsOnlyIfGroupSharesChange) {
   for (const double first_share : {0.5, 0.38}) {
-    const TestRefinement job = run_job(first_share, 11, centers);
+    const TestRefinement job = run_two_groups_job(first_share, /*seed=*/10, /*is_warm=*/true);
 
     EXPECT_EQ(job.statistics.is_warm_start_kept(), first_share == 0.5) << "first_share=" << first_share;
-    EXPECT_LE(job.link_bytes, bound_comparison_bytes(options.k, 2));
+    EXPECT_LE(job.link_bytes, bound_comparison_bytes(kTwoGroupsK, 2));
   }
 }
 
-// Expected to fail: the validation rows measure the cold solution's gain with a standard error of 0.5%. See journal
-// 2260.
 TEST(CenterChoiceTest, WarmJobMatchesAColdJobInFewDimensionsIfValidationRowsUnderstateTheGain) {
-  const SolverOptions options{.k = 200, .seed = 11};
-  const auto compute_centers = [&](double first_share, std::uint64_t seed, const Float64Matrix& centers) {
-    return run_test_job(draw_two_groups(1400 * options.k, first_share, seed), 600 * options.k, options,
-                        {.centers = centers})
-        .clusters.centers;
-  };
   const Matrix fresh = draw_two_groups(400'000, 0.38, 99).points;
+  const auto compute_cost = [&](bool is_warm) {
+    return compute_unweighted_cost(fresh, run_two_groups_job(0.38, /*seed=*/11, is_warm).clusters.centers);
+  };
 
-  const double cost_ratio = compute_unweighted_cost(fresh, compute_centers(0.38, 12, compute_centers(0.5, 11, {}))) /
-                            compute_unweighted_cost(fresh, compute_centers(0.38, 12, {}));
+  EXPECT_LE(compute_cost(true) / compute_cost(false), 1.01);
+}
 
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(cost_ratio, 1.01), "cost_ratio");
-  EXPECT_LE(cost_ratio, 1.02);
+// Expected to fail: the comparison still errs by about 0.3%, and takes a cold solution that is no better. See journal
+// 2421.
+TEST(CenterChoiceTest, WarmJobKeepsItsCentersInFewDimensionsIfTheSampleOverstatesTheGain) {
+  const TestRefinement job = run_two_groups_job(0.5, /*seed=*/15, /*is_warm=*/true);
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(job.statistics.is_warm_start_kept()), "is_warm_start_kept");
 }
 
 }  // namespace

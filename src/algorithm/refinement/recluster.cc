@@ -55,8 +55,7 @@ RefineOutcome recluster_rows(CoresetSampler& sampler, const SolverOptions& optio
   if (const std::optional<CoresetSolution> start = adapt_centers(sampler, options, starts.warm_centers)) {
     RefineOutcome warm = refine_solution(*start);
     warm.statistics.set_is_warm_start_kept(true);
-    if (!compare_costs(warm.clusters.validated_cost, best.clusters.validated_cost).is_rival_better())
-      best = std::move(warm);
+    if (!compare_costs(warm.clusters, best.clusters).is_rival_better()) best = std::move(warm);
   }
   best.statistics.set_is_cold_solved(true);
   return best;

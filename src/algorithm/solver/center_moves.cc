@@ -115,6 +115,7 @@ CenterMoves MovingCenters::move_centers(const MergedClusters& clusters, Float64M
   for (std::size_t cluster = 0; cluster < k; ++cluster)
     well_sampled_gain += is_well_sampled(clusters, cluster) ? gains[cluster] : 0;
   const bool is_deferred = is_selective && well_sampled_gain <= kNegligibleGain * sum_values(costs);
+  std::vector<double> remaining_gains(k);
   run_parallel(k, [&](std::size_t cluster) {
     const double weight = clusters.moments.weights[cluster];
     if (weight == 0) return;
@@ -128,6 +129,7 @@ CenterMoves MovingCenters::move_centers(const MergedClusters& clusters, Float64M
     }
     if (mobility_ != Mobility::kNone) round_center(center, kMaxRoundingCost * mean_cost / weight);
     costs[cluster] += weight * compute_float64_cost(mean, center);
+    remaining_gains[cluster] = weight * compute_mean_offset(mean, center, is_cosine_);
   });
   // If some centers need float64, rounding the others saves no bytes, and they keep their exact length instead.
   if (is_cosine_ && !is_float32(centers_)) {
@@ -135,7 +137,8 @@ CenterMoves MovingCenters::move_centers(const MergedClusters& clusters, Float64M
       if (is_free(cluster)) normalize_center(centers_.get_row(cluster));
     }
   }
-  return {sum_values(gains), sum_values(costs), /*are_weights_stale=*/is_selective && !is_deferred};
+  return {sum_values(gains), sum_values(costs), /*are_weights_stale=*/is_selective && !is_deferred,
+          sum_values(remaining_gains)};
 }
 
 RefinedCenters collect_centers(const MovingCenters& centers, const CenterMoves& moves, Float64Matrix partition_centers,
@@ -144,7 +147,7 @@ RefinedCenters collect_centers(const MovingCenters& centers, const CenterMoves& 
   // The last step is small, and gains about as much on the rows that it did not see.
   clusters.validated_cost.fitted_cost += moves.cost - sum_values(costs);
   return {centers.get_centers(), moves.cost,       std::move(partition_centers), std::move(weights),
-          std::move(means),      std::move(costs), clusters.validated_cost};
+          std::move(means),      std::move(costs), clusters.validated_cost,      moves.remaining_gain};
 }
 
 RefinedCenters refine_locally(const std::function<void(const RowVisitor&)>& visit_rows, Float64Matrix initial_centers,

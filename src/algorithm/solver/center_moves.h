@@ -41,6 +41,7 @@ struct CenterMoves {
   // Whether a selective step has moved the center of a well-sampled cluster. The measured weights can then be off by
   // many times their sampling error.
   bool are_weights_stale = false;
+  double remaining_gain = 0;  // Of the moves that were not made.
 
   // Whether the step gained at most `max_gain` of the cost, and the measured weights describe the new centers.
   [[nodiscard]] bool is_settled(double max_gain = kNegligibleGain) const {

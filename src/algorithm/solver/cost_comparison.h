@@ -5,6 +5,7 @@
 
 #include "algorithm/clusters/validation.h"
 #include "algorithm/solver/coreset_sampler.h"
+#include "algorithm/solver/refined_centers.h"
 #include "kernels/nearest/center_index.h"
 
 // The one comparison of two solutions, in jobs, recluster jobs and fits in memory.
@@ -24,10 +25,11 @@ struct CostComparison {
   [[nodiscard]] bool is_rival_better() const;
 
   double gain = 0;
-  double standard_error = 0;
+  double standard_error = 0;  // Of the gain on the validation rows.
 };
 
-// Both costs were measured on the same rows.
-CostComparison compare_costs(const ValidatedCost& incumbent, const ValidatedCost& rival);
+// Both costs were measured on the same sample. The gain on its validation rows is noisy, and
+// the gain on all of its rows includes the rival's overfit. The result weighs the two by their expected errors.
+CostComparison compare_costs(const RefinedCenters& incumbent, const RefinedCenters& rival);
 
 }  // namespace coreset

@@ -8,25 +8,43 @@
 namespace coreset {
 namespace {
 
-// Returns a cost of 1 + gain in which the groups differ alternately by `deviation`.
-ValidatedCost make_cost(double gain, double deviation) {
-  ValidatedCost cost;
-  for (std::size_t group = 0; group < ValidatedCost::kGroupCount; ++group)
-    cost.group_costs[group] = (1 + gain + (group % 2 == 0 ? deviation : -deviation)) / ValidatedCost::kGroupCount;
-  return cost;
+// Returns a cost of 1 + `gain` on the validation rows, whose groups differ alternately by `deviation`, and of
+// 1 + `sample_gain` on all rows.
+RefinedCenters make_cost(double gain, double deviation, double sample_gain) {
+  RefinedCenters clusters{.estimated_cost = 1 + sample_gain};
+  for (std::size_t group = 0; group < ValidatedCost::kGroupCount; ++group) {
+    clusters.validated_cost.group_costs[group] =
+        (1 + gain + (group % 2 == 0 ? deviation : -deviation)) / ValidatedCost::kGroupCount;
+  }
+  return clusters;
+}
+
+bool is_rival_better(double gain, double deviation, double sample_gain) {
+  return compare_costs(make_cost(gain, deviation, sample_gain), make_cost(0, 0, 0)).is_rival_better();
 }
 
 TEST(CostComparisonTest, RivalNeedsTheMarginAndTwoStandardErrorsUnlessItGainsMuch) {
-  const auto is_rival_better = [](double gain, double deviation) {
-    return compare_costs(make_cost(gain, deviation), make_cost(0, 0)).is_rival_better();
-  };
-
-  EXPECT_FALSE(is_rival_better(0.004, 0));
-  EXPECT_TRUE(is_rival_better(0.006, 0));
-  EXPECT_FALSE(is_rival_better(0.006, 0.02));
-  EXPECT_TRUE(is_rival_better(0.008, 0.2));
-  EXPECT_TRUE(compare_costs({.fitted_cost = 1}, {}).is_rival_better());
+  EXPECT_FALSE(is_rival_better(0.004, 0, 0.004));
+  EXPECT_TRUE(is_rival_better(0.006, 0, 0.006));
+  EXPECT_FALSE(is_rival_better(0.006, 0.02, 0.006));
+  EXPECT_TRUE(is_rival_better(0.008, 0.2, 0.008));
+  EXPECT_TRUE(compare_costs({.validated_cost = {.fitted_cost = 1}}, {}).is_rival_better());
   EXPECT_FALSE(compare_costs({}, {}).is_rival_better());
+}
+
+// A deviation of 0.05 gives a standard error of 0.9%, as at d = 2, and one of 0.005 is as at d = 32.
+TEST(CostComparisonTest, AllRowsDecideOnlyIfTheValidationRowsAreNoisy) {
+  EXPECT_TRUE(is_rival_better(0, 0.05, 0.012));
+  EXPECT_FALSE(is_rival_better(0.012, 0.05, 0));
+  EXPECT_FALSE(is_rival_better(0, 0.005, 0.02));
+  EXPECT_TRUE(is_rival_better(0.012, 0.005, 0));
+}
+
+TEST(CostComparisonTest, GainOnAllRowsCountsLessIfOnlyTheRivalWasFittedToThem) {
+  RefinedCenters incumbent = make_cost(0, 0.05, 0.012);
+  incumbent.remaining_gain = 0.0015;
+
+  EXPECT_FALSE(compare_costs(incumbent, make_cost(0, 0, 0)).is_rival_better());
 }
 
 TEST(CostComparisonTest, RemovingValidationRowsKeepsEveryOtherRowWithItsWeight) {

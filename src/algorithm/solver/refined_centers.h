@@ -21,6 +21,8 @@ struct RefinedCenters {
   std::vector<double> costs;    // Around the partition centers, without quantization noise.
 
   ValidatedCost validated_cost;  // Of `centers`.
+  // What moving `centers` to `means` would gain. It is 0 for centers that were fitted to these rows.
+  double remaining_gain = 0;
   // Whether refinement converged, and at most half of the centers moved.
   bool is_stable = false;
 };

@@ -37,7 +37,7 @@ Float64Matrix solve_warm(WeightedPoints rows, Float64Matrix initial_centers, con
     RefinedCenters refined = refine_locally([&](const RowVisitor& visit) { visit(sample); }, std::move(centers),
                                             mobility, options.is_cosine);
     centers = std::move(refined.centers);
-    if (!compare_costs(refined.validated_cost, {.fitted_cost = cold.cost}).is_rival_better()) return centers;
+    if (!compare_costs(refined, {.validated_cost = {.fitted_cost = cold.cost}}).is_rival_better()) return centers;
   }
   return std::move(cold.clusters.means);
 }
