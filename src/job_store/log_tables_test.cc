@@ -96,6 +96,24 @@ TEST_P(LogTablesTest, StateFromAnotherLocationHasNoId) {
   EXPECT_EQ(describe_state(open_tables().load_state()), describe_state(state));
 }
 
+TEST_P(LogTablesTest, ReplicaThatWasRemovedWhileInUseDoesNotVote) {
+  LogTables tables = open_tables();
+  LogReplica replica(tables, get_system_runtime());
+  proto::LogRequest heartbeat;
+  heartbeat.set_kind(proto::LogRequest::KIND_APPEND);
+  heartbeat.set_epoch(state.promised_epoch);
+  *heartbeat.mutable_previous() = state.chain.get_last_position();
+  EXPECT_TRUE(replica.handle_request(heartbeat).is_accepted());
+  if (GetParam() == "sqlite") {
+    std::filesystem::remove(directory.get_path() / "jobs.sqlite");
+  } else {
+    run_statement("DELETE FROM log_entries WHERE entry_index > 10");
+  }
+  EXPECT_THAT([&] { std::ignore = replica.handle_request(heartbeat); },
+              GetParam() == "sqlite" ? throws_error(ErrorCode::kUnavailable, "was removed")
+                                     : throws_error(ErrorCode::kDataLoss, "has lost"));
+}
+
 TEST_P(LogTablesTest, WriteAfterLostEntriesIsRefused) {
   run_statement("DELETE FROM log_entries WHERE entry_index > 10");
   EXPECT_THAT([&] { open_tables().store_state(state, 20); }, throws_error(ErrorCode::kDataLoss));

@@ -145,6 +145,17 @@ TEST_F(LogFileTest, FileWithAnUnwritableBlockIsReplaced) {
   EXPECT_EQ(describe_state(file.load_state()), describe_state(state));
 }
 
+TEST_F(LogFileTest, UnreadableFileIsDamaged) {
+  store_entries(1);
+  disk.make_unreadable(kPath);
+  LogFile file(disk, kDirectory);
+  const ReplicaState loaded = file.load_state();
+  EXPECT_EQ(loaded.replica_id, 0);
+  EXPECT_THAT(loaded.damage, testing::HasSubstr("I/O error"));
+  file.store_state(state, 0);
+  EXPECT_EQ(describe_state(file.load_state()), describe_state(state));
+}
+
 TEST_F(LogFileTest, LaterFormatAndSecondProcessAreRefused) {
   store_entries(1);
   std::string header = read_whole_file(disk, kPath).substr(0, 24);

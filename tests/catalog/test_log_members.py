@@ -100,14 +100,6 @@ def test_idle_leader_refills_an_empty_relay(tmp_path, fault):
         assert cluster.list_partitions() == {MONDAY}
 
 
-def test_job_store_whose_file_is_removed_is_failing(tmp_path):
-    with LogCluster(tmp_path, 2) as cluster:
-        cluster.start_nodes()
-        cluster.wait_for_members()
-        cluster.stores["main"].path.unlink()
-        wait_until(lambda: "removed or replaced" in (cluster.get_log_status()["members"][0]["error"] or ""))
-
-
 def test_rebuilt_relay_joins_a_job_store_that_is_the_only_member(tmp_path):
     with LogCluster(tmp_path, 1) as cluster:
         cluster.start_nodes()
@@ -210,6 +202,7 @@ def test_replica_of_another_cluster_is_reported_and_unchanged(tmp_path):
         other.ingest_rows(*TUESDAY)
     with LogCluster(tmp_path, 4) as cluster:
         cluster.start_nodes()
+        cluster.wait_for_members()
         cluster.replace_disk("relay-1", other.get_disk("relay-0"))
         cluster.ingest_rows(*MONDAY)
         cluster.kill_nodes("main")

@@ -221,8 +221,11 @@ LogStatus ReplicatedLog::make_status(const State& state, std::uint64_t round, st
     const Peer& peer = state.peers.at(member.node());
     MemberStatus& result = status.members.emplace_back(MemberStatus{
         .node = member.node(), .missing_entry_count = committed_index - std::min(committed_index, peer.matched_index)});
-    const bool has_caught_up =
-        peer.current_time && result.missing_entry_count == 0 && !state.roster.is_replaced(member);
+    // A recovery counts its vote only once it has the entry that ends the change that added it.
+    const bool has_vote =
+        !state.roster.is_replaced(member) && peer.matched_index >= state.get_epoch_index() &&
+        std::ranges::any_of(state.get_epoch_entry().old_members(), std::bind_front(is_same_member, member));
+    const bool has_caught_up = has_vote && peer.current_time && result.missing_entry_count == 0;
     if (peer.error || (has_caught_up && peer.answered_round < round)) {
       result.state = MemberStatus::State::kFailing;
       result.error = peer.error ? peer.error->what() : "it has not answered the probe";

@@ -59,6 +59,17 @@ TEST(MemberStatusTest, ReturningMemberIsCurrentOnlyWithEveryEntry) {
   });
 }
 
+TEST(MemberStatusTest, RefilledMemberIsCurrentOnlyOnceItCanReplaceTheJobStore) {
+  run_leader(1, [](LogWorld& world, Leader& leader) {
+    world.erase_disk("r0");
+    std::ignore = leader.log->probe_members(kProbeTimeout);
+    world.get_scheduler().wait_until(
+        [&] { return leader.log->get_status().members.back().state == MemberStatus::State::kCurrent; });
+    leader = {.store = "s1"};
+    world.open_log(leader);
+  });
+}
+
 TEST(MemberStatusTest, MemberThatHasNotAnsweredTheProbeIsNotCurrent) {
   run_leader(3, [](LogWorld& world, Leader& leader) {
     world.get_scheduler().sleep_for(kRoundTimeout);

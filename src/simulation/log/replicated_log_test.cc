@@ -19,6 +19,18 @@ TEST(ReplicatedLogTest, SlowMemberDelaysNeitherCommitNorRecovery) {
   });
 }
 
+TEST(ReplicatedLogTest, RecoveryOutlastsAHandshakeThatExceedsTheRoundTimeout) {
+  run_leader(1, [](LogWorld& world, LogWorld::Leader& leader) {
+    leader = {.store = "s0"};
+    world.get_scheduler().sleep_for(Milliseconds(1000));
+    LogNode& node = world.get_node("r0");
+    const std::uint64_t start_count = node.request_count;
+    // The first call takes three round trips.
+    leader.on_step = [&] { node.extra_delay = (node.request_count == start_count ? 3 : 1) * kRoundTimeout / 2; };
+    world.open_log(leader);
+  });
+}
+
 TEST(ReplicatedLogTest, ConcurrentEntriesShareRequestsAndAnIdleLogSendsOnlyHeartbeats) {
   run_leader(3, [](LogWorld& world, LogWorld::Leader& leader) {
     const std::uint64_t start_count = world.get_node("r0").request_count;

@@ -34,6 +34,7 @@ void apply_change(Entries& entries, const EntryChange& change) {
 
 struct Inode {
   bool is_directory = false;
+  bool is_unreadable = false;
   std::int64_t change_time = 0;
   std::string bytes;
   std::string durable_bytes;
@@ -168,6 +169,7 @@ class MemoryFileSystem::MemoryFile final : public File {
 
   void read_at(std::uint64_t offset, std::span<char> output) override {
     const std::scoped_lock lock(disk_->mutex);
+    if (get_inode().is_unreadable) throw Error(ErrorCode::kUnavailable, "cannot read {}: I/O error", path_.string());
     const std::string& bytes = get_inode().bytes;
     if (offset + output.size() > bytes.size()) {
       throw Error(ErrorCode::kDataLoss, "cannot read {}: the file is truncated, size_bytes={}, expected at least {}",
@@ -287,6 +289,11 @@ void MemoryFileSystem::resize_file(const Path& path, std::uint64_t size_bytes) {
   inode.bytes.resize(size_bytes);
   inode.durable_bytes = inode.bytes;
   inode.change_time = ++disk_->contents.clock;
+}
+
+void MemoryFileSystem::make_unreadable(const Path& path) {
+  const std::scoped_lock lock(disk_->mutex);
+  disk_->get_inode(path).is_unreadable = true;
 }
 
 std::unique_ptr<File> MemoryFileSystem::open_file(const Path& path) {

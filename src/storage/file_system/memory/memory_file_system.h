@@ -38,6 +38,8 @@ class MemoryFileSystem final : public FileSystem {
 
   // Changes a file's size, durably, as another program might.
   void resize_file(const std::filesystem::path& path, std::uint64_t size_bytes);
+  // Makes every later read of the file throw kUnavailable, as a bad block does.
+  void make_unreadable(const std::filesystem::path& path);
 
   std::unique_ptr<File> open_file(const std::filesystem::path& path) override;
   std::unique_ptr<File> create_file(const std::filesystem::path& path) override;
