@@ -5,6 +5,7 @@
 **Cause.** A warm job went back to the last job of its chain that had included all of its sites, and matched its IDs to that job.
 
 **Fix.** A warm job starts from the job that it names, and so a series from its last done job. The search is deleted.
+At the relays, each job of a named series now replaces its predecessor's slices, whichever sites they exclude. Before, they kept those of up to 32 such jobs.
 
 | Option | Verdict |
 |---|---|

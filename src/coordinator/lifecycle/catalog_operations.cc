@@ -51,6 +51,23 @@ proto::JobRecord make_lost_record(const JobPin& pin) {
   return record;
 }
 
+// Stores a failed job for each pin without a record. The pins last for the retention period, since a newer backup may
+// still be restored.
+void store_lost_jobs(const LeaderContext& leader) {
+  // A job has its record before its pin, so the pins are listed first.
+  std::vector<proto::JobRecord> records;
+  for (const auto state = leader.catalog.read_state(); const JobPin& pin : state->get_jobs() | std::views::values) {
+    if (!pin.dataset.empty() && !pin.is_deleted) records.push_back(make_lost_record(pin));
+  }
+  const std::set<std::string> stored_job_ids = leader.store.list_job_ids();
+  std::erase_if(records, [&](const auto& record) { return stored_job_ids.contains(record.specification().job_id()); });
+  std::ranges::sort(records, {}, &proto::JobRecord::submit_unix_ms);
+  for (const proto::JobRecord& record : records) {
+    spdlog::warn("job_id={}: {}", record.specification().job_id(), record.error_message());
+    leader.lifecycle.insert_lost_job(record);
+  }
+}
+
 // Throws kNotFound unless the catalog keeps the partitions of an unfinished job that has selected them.
 void check_pin_live(const CatalogState& state, const proto::JobRecord& record) {
   if (record.specification().parameters().kind() == proto::JOB_KIND_RECLUSTER) return;
@@ -95,17 +112,12 @@ CatalogOperations::CatalogOperations(const ClusterConfig& config, CatalogLeader&
 
 void CatalogOperations::recover_jobs() {
   apply_job_changes();
-  const std::set<std::string> stored_job_ids = store_.list_job_ids();
-  std::vector<proto::JobRecord> lost_jobs;
-  for (const auto state = catalog_.read_state(); const JobPin& pin : state->get_jobs() | std::views::values) {
-    if (pin.dataset.empty() || pin.is_deleted || stored_job_ids.contains(pin.job_id)) continue;
-    lost_jobs.push_back(make_lost_record(pin));
-  }
-  std::ranges::sort(lost_jobs, {}, &proto::JobRecord::submit_unix_ms);
-  // Their pins last for the retention period, since a newer backup may still be restored.
-  for (const proto::JobRecord& record : lost_jobs) {
-    spdlog::warn("job_id={}: {}", record.specification().job_id(), record.error_message());
-    store_.insert_job(record);
+  try {
+    store_lost_jobs(jobs_.context);
+  } catch (const Error& error) {
+    // Only a leader can delete jobs to free space, and maintain_jobs tries again.
+    if (error.get_code() != ErrorCode::kResourceExhausted) throw;
+    spdlog::warn("cannot yet store the lost jobs: {}", error.what());
   }
   std::set<std::string> datasets;
   for (const proto::JobRecord& record : store_.list_unreleased_jobs()) {
@@ -253,6 +265,7 @@ void CatalogOperations::release_expired_jobs() {
 
 void CatalogOperations::maintain_jobs(const std::stop_token& stop_token) {
   std::uint64_t enforced_index = 0;
+  bool has_stored_lost_jobs = false;
   bool has_dropped_tables = false;
   for (Milliseconds interval = kMaintenanceInterval; !stop_token.stop_requested();) {
     try {
@@ -262,6 +275,8 @@ void CatalogOperations::maintain_jobs(const std::stop_token& stop_token) {
         enforce_all_revocations();
         enforced_index = index;
       }
+      if (!has_stored_lost_jobs) store_lost_jobs(jobs_.context);
+      has_stored_lost_jobs = true;
       release_expired_jobs();
       if (!has_dropped_tables) store_.drop_orphaned_tables();
       has_dropped_tables = true;

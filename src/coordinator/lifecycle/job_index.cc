@@ -41,8 +41,10 @@ JobSummary summarize_job(const proto::JobRecord& record) {
                  .continued_series = record.series_centers().empty() ? "" : record.series(),
                  .row_count = count_rows(record.versions())};
   if (record.pin_index() != 0) {
-    job.series_checksum = compute_checksum(
-        fmt::format("{}\n{}", describe_plan_parameters(record.specification()), parameters.excluded_sites()));
+    // A named series may exclude other sites each night.
+    const std::string chain = record.series().empty() ? fmt::to_string(parameters.excluded_sites()) : record.series();
+    job.series_checksum =
+        compute_checksum(fmt::format("{}\n{}", describe_plan_parameters(record.specification()), chain));
   }
   if (record.state() > proto::JOB_STATE_DONE) return job;
   // A purged job keeps its versions while the centers of an indirect dependent may equal its rows.

@@ -35,7 +35,8 @@ struct JobSummary {
   std::string start_job_id;
   // The series for which a deleted job keeps centers, or empty.
   std::string continued_series;
-  // Covers the plan's parameters and the excluded sites. 0 unless relays may have slices of the job.
+  // Covers the plan's parameters and the series' name, or else the excluded sites. 0 unless relays may have slices of
+  // the job.
   std::uint64_t series_checksum = 0;
   std::uint64_t row_count = 0;
   // Equal for similar jobs. 0 unless the job is done and has region shares.

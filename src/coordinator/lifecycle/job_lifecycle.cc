@@ -153,6 +153,11 @@ proto::JobRecord JobLifecycle::insert_job(proto::JobRecord record, const std::st
   return stored;
 }
 
+void JobLifecycle::insert_lost_job(const proto::JobRecord& record) {
+  const std::scoped_lock lock(write_mutex_);
+  write_record([&] { return store_.insert_job(record); });
+}
+
 proto::JobRecord JobLifecycle::update_job(const std::string& job_id, const RecordUpdate& modify) {
   const std::scoped_lock lock(write_mutex_);
   try {

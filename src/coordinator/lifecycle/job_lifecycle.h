@@ -68,6 +68,8 @@ class JobLifecycle {
   // insert. Throws kUnavailable during a run_pin_release of the job's source_pin_job_id.
   proto::JobRecord insert_job(proto::JobRecord record, const std::string& idempotency_key,
                               const std::map<std::string, std::string>& blobs, const RecordUpdate& check_new_job);
+  // Stores the released record of a job that only the catalog has.
+  void insert_lost_job(const proto::JobRecord& record);
   proto::JobRecord update_job(const std::string& job_id, const RecordUpdate& modify);
   // Retries until the store commits, and does nothing to a job whose state is already final.
   proto::JobRecord update_active_job(ActiveJob& job, const RecordUpdate& modify);

@@ -185,6 +185,26 @@ TEST_F(JobLifecycleTest, FullDiskRefusesTheJobAndNeverReportsItDone) {
   EXPECT_EQ(count_pins(), 0);
 }
 
+TEST_F(JobLifecycleTest, FullDiskDelaysTheRecordsOfLostJobsButNotTheTakeover) {
+  const std::string lost_id = run_job().specification().job_id();
+  // A deletion makes the takeover load the index before it stores the lost job.
+  jobs->deleter.delete_job(run_job().specification().job_id());
+  database.run_transaction(Access::kWrite, [](Transaction& transaction) { transaction.execute("DELETE FROM jobs"); });
+  operations.reset();
+  jobs.emplace(config, *store, *catalog, cluster, runtime);
+  operations.emplace(config, *catalog, *store, *jobs, runtime);
+  database.before_write = [] { throw Error(ErrorCode::kResourceExhausted, "the disk is full"); };
+  operations->recover_jobs();
+
+  std::stop_source stop_source;
+  database.before_write = nullptr;
+  database.after_write = [&] { stop_source.request_stop(); };
+  operations->maintain_jobs(stop_source.get_token());
+  database.after_write = nullptr;
+  EXPECT_THAT(jobs->lifecycle.get_job(lost_id).error_message(), HasSubstr("lost"));
+  EXPECT_NE(jobs->lifecycle.lock_job_index()->find_job(lost_id), nullptr);
+}
+
 TEST_F(JobLifecycleTest, DiskThatIsTooSmallForTheResultRefusesTheJobBeforeItsTransfer) {
   database.free_bytes = 100;
   const std::string job_id = submit_job();

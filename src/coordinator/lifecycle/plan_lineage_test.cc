@@ -153,6 +153,20 @@ TEST_F(PlanLineageTest, ColdJobsReplaceEachOtherButNotAChainBesideThem) {
   EXPECT_TRUE(has_file(night_id, cold_ids[1]));
 }
 
+TEST_F(PlanLineageTest, JobOfASeriesReplacesItsPredecessorWhicheverSitesTheyExclude) {
+  std::string job_id;
+  for (const char* site : {"east/0", "east/1", "west/0"}) {
+    proto::JobParameters parameters = make_parameters();
+    parameters.add_excluded_sites(site);
+    const std::string previous_id = std::exchange(
+        job_id, jobs->submitter.submit_job(parameters, "", nullptr, {}, "nightly").specification().job_id());
+    run_jobs();
+    write_file(job_id, job_id);
+    EXPECT_EQ(get_plan_source(job_id), previous_id);
+    EXPECT_FALSE(has_file(job_id, previous_id));
+  }
+}
+
 TEST_F(PlanLineageTest, UnreadableOldRecordNeitherFailsANightNorBlocksItsRelease) {
   const std::string old_id = run_night();
   const std::string first_id = run_night();
