@@ -5,6 +5,7 @@ from dataclasses import dataclass, field
 import numpy as np
 import pytest
 
+from harness.product import DEFAULT_EPSILON
 from harness.random_chains import draw_chain, run_random_chain
 from harness.random_days import RandomDays
 
@@ -67,7 +68,7 @@ def fill_most_rows(rows, random):
 
 def fill_few_rows(rows, random):
     rows[:2] = 999
-    rows[2:7] = np.where(random.random(rows[2:7].shape) < 0.75, 999, rows[2:7])
+    rows[2:12] = np.where(random.random(rows[2:12].shape) < 0.75, 999, rows[2:12])
 
 
 @pytest.mark.parametrize(
@@ -89,6 +90,18 @@ def test_plan_is_replaced_when_the_rows_that_shaped_it_expire(
 
     assert reason in renewed.report["plan"]["renewal_reason"]
     assert inherited.is_inherited
+
+
+def scatter_few_rows(rows, random):
+    rows[:6] = 10_000 * random.normal(size=rows[:6].shape)
+
+
+def test_distant_rows_keep_their_weights_beside_heavy_rows(tmp_path):
+    days = ScriptedDays(1, 32, 16, WINDOW_DAY_COUNT, 25_000, 0.3, 2.5, 0, {WINDOW_DAY_COUNT: scatter_few_rows})
+
+    [night] = run_checked_chain(days, 1, tmp_path)
+
+    assert night.max_error <= DEFAULT_EPSILON / 4
 
 
 def replace_noise_with_a_field(rows, random):

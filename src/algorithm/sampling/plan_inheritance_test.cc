@@ -31,7 +31,9 @@ std::deque<MemorySegmentSource> make_window(const TestData& data, std::size_t ni
 }
 
 TestRun run_night(const TestData& data, const TestRun* earlier = nullptr) {
-  return {make_window(data, earlier != nullptr ? 1 : 0), data.parameters, data.projection_seed, earlier};
+  TestRun run(make_window(data, earlier != nullptr ? 1 : 0), data.parameters, data.projection_seed, earlier);
+  if (earlier == nullptr) run.outcome.plan.set_centers_cost(run.estimate_cost(data.centers));
+  return run;
 }
 
 TestRun expect_accurate_second_night(TestData& data) {
@@ -110,8 +112,7 @@ TEST(PlanInheritanceTest, PlanIsStaleOnceTheDayThatHidTightClustersHasLeft) {
   const TestRun first = run_night(data);
   ASSERT_LT(first.outcome.seeding.index_row_count(), kFirstNewRow / 2);
   const TestRun second = run_night(data, &first);
-  proto::ReservoirPlan plan = first.outcome.plan;
-  plan.set_centers_cost(first.estimate_cost(data.centers));
+  const proto::ReservoirPlan& plan = first.outcome.plan;
 
   EXPECT_NO_THROW(check_final_centers(plan, 0.6 * plan.centers_cost(), /*estimated_error=*/0));
   EXPECT_THAT([&] { check_final_centers(plan, second.estimate_cost(data.centers), /*estimated_error=*/0); },

@@ -1,6 +1,7 @@
 #include "algorithm/sampling/plan_validity.h"
 
 #include <algorithm>
+#include <cmath>
 #include <limits>
 #include <ranges>
 #include <vector>
@@ -27,22 +28,24 @@ constexpr double kCoreCostRatio = 2;
 constexpr double kMaxCellShortfall = 3;
 // The same for the cost rate. Within this factor, the sample still has the rows that the error estimate depends on.
 constexpr double kMaxCostShortfall = 2;
+// The share of ε that a cell's factor may take from the cost of its certain rows, which have no sampling error.
+constexpr double kMaxFactorErrorShare = 0.25;
 // A smaller share of a cell's weight is the rounding error of its sums.
 constexpr double kMinWeightShare = 0x1p-40;
 // A float64 with this many bits after its leading one takes two bytes.
-constexpr int kWeightBitCount = 4;
+constexpr int kTotalBitCount = 4;
 
-std::string compress_cell_weights(std::vector<double> weights) {
-  for (double& weight : weights) weight = round_significand(weight, kWeightBitCount);
-  return compress_totals(weights);
+std::string compress_cell_totals(std::vector<double> totals) {
+  for (double& total : totals) total = round_significand(total, kTotalBitCount);
+  return compress_totals(totals);
 }
 
-std::vector<double> sum_cell_weights(std::span<const proto::PlanForecast> forecasts,
-                                     const std::string& (proto::PlanForecast::*get_weights)() const,
-                                     std::size_t cell_count) {
+std::vector<double> sum_cell_totals(std::span<const proto::PlanForecast> forecasts,
+                                    const std::string& (proto::PlanForecast::*get_totals)() const,
+                                    std::size_t cell_count) {
   std::vector<double> sums(cell_count);
   for (const proto::PlanForecast& forecast : forecasts) {
-    std::ranges::transform(sums, decompress_totals((forecast.*get_weights)(), cell_count), sums.begin(), std::plus());
+    std::ranges::transform(sums, decompress_totals((forecast.*get_totals)(), cell_count), sums.begin(), std::plus());
   }
   return sums;
 }
@@ -54,6 +57,15 @@ std::vector<double> sum_core_weights(const Reservoir& reservoir, const RateTable
     if (rates.get_cost_rate() * cost <= kCoreCostRatio * rates.get_cell_rate(cell)) weights.at(cell) += weight;
   }
   return weights;
+}
+
+std::vector<double> sum_certain_costs(const Reservoir& reservoir, std::size_t cell_count) {
+  std::vector<double> costs(cell_count);
+  for (std::size_t row = 0; row < reservoir.weights.size(); ++row) {
+    if (reservoir.relative_variances[row] == 0)
+      costs.at(reservoir.cells[row]) += reservoir.weights[row] * reservoir.anchor_costs[row];
+  }
+  return costs;
 }
 
 // A cell whose core has too few samples, and some of whose rows may be missing from the coreset.
@@ -93,9 +105,10 @@ proto::PlanForecast forecast_plan(const RegionSample& sample, const proto::Regio
   const CoresetSelector selector(reservoir, reservoir.weights, sample.anchors.get_row_count());
   *forecast.mutable_outcome() = selector.forecast_outcome(header);
   forecast.set_explained_share(estimate_explained_share(reservoir, sample.anchors, sample.inputs.setup));
-  forecast.set_core_weights(compress_cell_weights(sum_core_weights(reservoir, rates)));
+  forecast.set_core_weights(compress_cell_totals(sum_core_weights(reservoir, rates)));
   forecast.set_subsampled_weights(
-      compress_cell_weights(selector.sum_subsampled_weights(header.plan(), rates.get_cell_count())));
+      compress_cell_totals(selector.sum_subsampled_weights(header.plan(), rates.get_cell_count())));
+  forecast.set_certain_costs(compress_cell_totals(sum_certain_costs(reservoir, rates.get_cell_count())));
   return forecast;
 }
 
@@ -113,8 +126,8 @@ void check_cell_rates(const proto::JobSetup& job, const SamplingLog& log,
   const std::size_t cell_count = log.get_cell_count();
   const RateTable rates(log.get_rates(), cell_count);
   const double equal_size = compute_equal_cell_size(static_cast<double>(JobPlan(job).reservoir_row_count), cell_count);
-  const auto core_weights = sum_cell_weights(forecasts, &proto::PlanForecast::core_weights, cell_count);
-  const auto subsampled_weights = sum_cell_weights(forecasts, &proto::PlanForecast::subsampled_weights, cell_count);
+  const auto core_weights = sum_cell_totals(forecasts, &proto::PlanForecast::core_weights, cell_count);
+  const auto subsampled_weights = sum_cell_totals(forecasts, &proto::PlanForecast::subsampled_weights, cell_count);
   std::vector<std::size_t> live_cells;
   std::vector<DepletedCell> depleted_cells;
   for (std::size_t cell = 0; cell < cell_count; ++cell) {
@@ -135,6 +148,17 @@ void check_cell_rates(const proto::JobSetup& job, const SamplingLog& log,
     if (!(sample_count <= kMaxCellShortfall))
       throw StalePlan(fmt::format("cell={} has shrunk to too few sampled rows for its distance from the others", cell));
     cells.move_unsampled_weight(cell, nearest_live_cell);
+  }
+}
+
+void check_cell_factors(const proto::ReservoirPlan& plan, std::span<const proto::PlanForecast> forecasts,
+                        const proto::CellFactors& factors) {
+  const double value_scale = compute_value_scale(plan.job().max_magnitude());
+  const double min_centers_cost = plan.centers_cost() * value_scale * value_scale / kMaxCostShortfall;
+  const auto costs = sum_cell_totals(forecasts, &proto::PlanForecast::certain_costs, factors.cell_count());
+  for (const auto [factor, cost] : std::views::zip(decode_cell_factors(factors), costs)) {
+    if (std::abs(factor.certain - 1) * cost > kMaxFactorErrorShare * plan.job().epsilon() * (cost + min_centers_cost))
+      throw StalePlan(fmt::format("a cell would multiply the weights of distant rows by {:.3g}", factor.certain));
   }
 }
 

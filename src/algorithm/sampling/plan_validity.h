@@ -26,6 +26,11 @@ struct RegionSample;
 void check_cell_rates(const proto::JobSetup& job, const SamplingLog& log,
                       std::span<const proto::PlanForecast> forecasts, CellWeights& cells);
 
+// Checks that the cell `factors` barely change the cost of certain rows. A new plan gives a distant row its own cell,
+// whereas under an inherited one it can share the factor of heavy rows.
+void check_cell_factors(const proto::ReservoirPlan& plan, std::span<const proto::PlanForecast> forecasts,
+                        const proto::CellFactors& factors);
+
 // Checks the coreset's size and estimated error before any row is sent, with the anchors' cost for the centers'.
 // Both spans have one entry for each region with a reservoir.
 void check_coreset_forecast(const JobPlan& job_plan, std::span<const proto::CoresetPlan> plans,
