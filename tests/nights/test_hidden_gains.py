@@ -6,6 +6,7 @@ import pytest
 import coreset
 from harness.evaluation import MAX_COST_RATIO
 from harness.oracle import compute_cost
+from harness.random_chains import draw_chain, run_random_chain
 
 K = 32
 WINDOW_DAY_COUNT = 12
@@ -96,3 +97,10 @@ def test_stationary_rows_with_repetitions_get_the_centers_of_a_cold_job_at_large
     ratios = compute_cost_ratios(cluster, days, (7,), k=512)
 
     assert ratios[7][0] <= MAX_COST_RATIO, f"(ratio, is_cold_solved) by night: {ratios}"
+
+
+def test_scattered_outliers_get_equally_good_centers_in_every_job_at_medium_k(tmp_path):
+    """With k = 50, a few hundred outliers have most of the cost, and one search ends up to 2% above the best."""
+    nights = run_random_chain(draw_chain(1049), 9, tmp_path, threads=2)
+
+    assert [violation for night in nights for violation in night.violations] == []

@@ -32,4 +32,4 @@ No kind's mean cost rose. With a tenth of the rows replaced, 85 of 96 results we
 
 **Still open.** With about 175 coreset rows per center, the overfit is as large as the differences between local optima. On uniform rows with d = 4,
 k = 40 of 64 costs 1.022 at ε = 0.2, and the other seven misses are below 1.015. None was at ε = 0.05. More starts and more perturbation rounds
-did not help. `test_recluster_finds_a_good_local_optimum_on_uniform_rows` is expected to fail.
+did not help. `test_recluster_finds_a_good_local_optimum_on_uniform_rows` is expected to fail. [2424](2424-open-recluster-local-optima.md) corrects this cause.

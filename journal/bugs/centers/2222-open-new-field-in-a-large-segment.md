@@ -20,7 +20,7 @@ such a block is in one of any 13. The chain that had no alarm then solved from s
 
 ## Large segments
 
-A block holds half of the segment's centers or fewer, too few for the new field's values, and the short search on all segments does not gain enough. This is not fixed.
+A block holds half of the segment's centers or fewer, too few for the new field's values, and the short search on all segments does not gain enough. [2420](2420-warm-centers-without-a-cold-solution.md) deletes these searches.
 
 The chain had 450,000 rows a day and equal segments, whose means are standard normal. Each field has 256 random unit vectors, centered. It is too large for a test. Five smaller variants, with k = 960 to 2,048
 and a first window that already held most of the change, all ended at 1.0003 or less.

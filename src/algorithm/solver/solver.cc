@@ -238,7 +238,7 @@ Solution search_from_summary(WeightedView rows, std::size_t k, bool is_cosine, R
   };
   const std::size_t start_count =
       std::min(kMaxSummaryStartCount, rows.weights.size() / (kRowsPerSummaryCenter * k) + 1);
-  Solution best = search_summary(rows, start_count, solve, random);
+  Solution best = search_summary(rows, k, start_count, solve, random);
   return LocalSearch(rows, std::move(best), random, is_cosine)
       .relocate_centers()
       .run_iterations(kFinalIterationCount)

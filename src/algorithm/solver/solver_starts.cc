@@ -13,7 +13,8 @@
 namespace coreset {
 namespace {
 
-constexpr std::size_t kSummaryRowCount = 256;
+constexpr std::size_t kMinSummaryRowCount = 256;
+constexpr std::size_t kSummaryRowsPerCenter = 8;
 
 // Each step of the growth splits one cluster in this many.
 constexpr std::size_t kGrowthDivisor = 3;
@@ -59,9 +60,11 @@ WeightedSubset shuffle_rows(WeightedView rows, std::size_t max_row_count, Random
 
 }  // namespace
 
-Solution search_summary(WeightedView rows, std::size_t start_count, const SolveFunction& solve, RandomStream& random) {
+Solution search_summary(WeightedView rows, std::size_t k, std::size_t start_count, const SolveFunction& solve,
+                        RandomStream& random) {
   Clustering clustering(rows);
-  clustering.update(seed_centers_greedily(rows, kSummaryRowCount, /*trial_count=*/1, random));
+  const std::size_t row_count = std::max(kMinSummaryRowCount, kSummaryRowsPerCenter * k);
+  clustering.update(seed_centers_greedily(rows, row_count, /*trial_count=*/1, random));
   const WeightedPoints summary{convert_matrix<float>(clustering.get_clusters().means.get_view()),
                                clustering.get_clusters().weights};
   const std::uint64_t key = random.draw_bits();
