@@ -101,7 +101,7 @@ RegionEstimate estimate_region(const JobShape& shape, double region_share, const
                                            : estimate_coreset_rows(shape, plan));
   const double coreset_bytes =
       row_count * (is_whole ? 4 * dimension + 8 : estimate_coded_row_bytes(plan, kTypicalExplainedShare));
-  const double round_count = is_whole ? 0 : history.is_plan_inherited ? 0.4 : std::min(2 + k / 100, 3.5);
+  const double round_count = is_whole ? 0 : std::min(2 + k / 100, 3.5) + (history.is_plan_inherited ? 0.4 : 0);
   const double refinement_bytes = round_count * k * (0.55 * dimension + 14);
   const double fetched_bytes = SamplingPlan(shape).is_exact ? 0
                                : is_whole                   ? coreset_bytes
