@@ -4,7 +4,7 @@ from dataclasses import replace
 
 import pytest
 
-from history.api import ApiClient
+from history.api import FINAL_STATES, ApiClient
 from history.catalog.intents import HOLDERS, SITES, Intent, build_arguments, make_marker
 from history.catalog.lossy_proxy import LossyProxy
 from history.catalog.record import JOB_STORE, Record
@@ -161,7 +161,9 @@ def test_unedited_history_keeps_every_promise(history_path):
     record = Record(read_operations([history_path]))
     assert check_record(record).violations == []
     assert [attempt.exit_status for attempt in record.attempts[: LAST + 1]] == [0] * 3 + [8] + [0] * 8
-    assert [job.statuses[0].result["state"] for job in record.jobs.values()][:4] == ["done"] * 3 + ["refused"]
+    states = [[status.result["state"] for status in job.statuses] for job in record.jobs.values()][:4]
+    first_final_states = [next(state for state in job_states if state in FINAL_STATES) for job_states in states]
+    assert first_final_states == ["done"] * 3 + ["refused"]
 
 
 EDITS = [

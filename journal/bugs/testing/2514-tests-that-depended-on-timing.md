@@ -8,6 +8,7 @@
 | Five restarts of every relay | On a loaded host, the job ended before the fifth restart | A proxy restarts the relays after a number of chunks, and forwards nothing meanwhile |
 | A silent excluded site | It limited the job's wall time | The progress timeout is an hour, so a job that waits never ends |
 | An expiring certificate | The node had to load it, and answer a scrape, within 6 s | The scrape uses a long-lived one. A short-lived one that the node rejects is replaced |
+| The scripted catalog history | It took a job's first poll, after 2 s, for its end. Found by the whole suite at five times overload | It reads the first final state |
 | Descriptor exhaustion | It waited for a deleted detector | It waits until `accept` has failed, and then checks the jobs |
 | Cases that need a package or a capability | A skip passed | `.ci/run` passes `--forbid-skips` |
 
