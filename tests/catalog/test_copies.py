@@ -121,6 +121,22 @@ def test_another_holder_never_ingests_its_own_files_for_a_site_that_is_down(flee
     assert fleet.list_partition_names()[0] == [DAY_1]
 
 
+def test_another_holder_only_adds_rows_for_a_site_that_is_down(fleet):
+    fleet.client.set_copies(2)
+    fleet.wait_for_copies()
+    fleet.set_node_state(A, "cut")
+    (fleet.input_root / A / "empty").mkdir()
+    write_table(fleet.input_root / A / "other" / "rows.parquet", shopper=["s"], weight=[1.0], x=[1.0], y=[1.0])
+    options = {"sites": [A], "id_column": "shopper", "weight_column": "weight", "site_timeout_seconds": 1}
+    for path, day, should_replace in (("empty", DAY_2, False), ("other", DAY_1, False), ("other", DAY_2, True)):
+        pattern = f"{fleet.input_root}/{{site}}/{path}"
+        operation = fleet.client.ingest_files(pattern, partition=day, replace=should_replace, **options)
+        with pytest.raises(coreset.DeadlineExceededError, match="may only add rows"):
+            fleet.finish_operation(operation)
+    partitions = fleet.client.list_partitions()[0]["partitions"]
+    assert [(partition["name"], partition["row_count"]) for partition in partitions] == [(DAY_1, 299)]
+
+
 def test_copies_of_every_storage_mode_give_the_same_job(fleet, tmp_path):
     fleet.run_command("dataset", "set", dataset="modes", copy_count=2)
     run_command(

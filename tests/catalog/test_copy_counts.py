@@ -89,6 +89,8 @@ def test_a_node_that_starts_with_an_unusable_disk_does_not_count_and_is_replaced
             shutil.copytree(fleet.get_disk(B), disk)
     assert fleet.count_missing_copies() > 0
     wait_until(lambda: f"holder={A}: " in str(fleet.client.get_copies()["incomplete_sites"]))
+    (line,) = (line for line in fleet.run_command("nodes").splitlines() if line.startswith(f"{A} "))
+    assert "up, but " in line
     fleet.set_copy_count(2, dead_node_seconds=1)
     assert {B, Z} <= set(fleet.list_holders(A)["1"])
 
@@ -107,11 +109,23 @@ def test_a_removed_node_is_neither_a_holder_nor_pending_in_a_purge(fleet):
     with fleet.stop_nodes([A, Z]):
         pass
     assert fleet.list_holders(A) == {"1": [A], "2": [A]}
+    fleet.ingest_rows(A, make_rows(30), partition="3")
+    assert B not in fleet.run_json("drop-partition", "3", site=A, purge=True)["pending_holders"]
     assert B in fleet.run_json("drop-partition", "1", site=A, purge=True)["pending_holders"]
     wait_until(lambda: not fleet.run_json("partitions")["datasets"][0]["pending_purges"])
     with fleet.stop_nodes([A, B, Z]):
         pass
     wait_until(lambda: len(list(fleet.get_disk(B).rglob("*.rows"))) == 1)
+
+
+def test_a_replica_at_an_assigned_holder_is_never_surplus(fleet):
+    fleet.ingest_rows(A, make_rows(100), partition="1")
+    fleet.set_copy_count(3)
+    fleet.ingest_rows(B, fleet.save_rows("replica"), partition="1", replica_of=A, register=True)
+    fleet.set_copy_count(1)
+    # One entry evicts all surplus holders.
+    wait_until(lambda: Z not in fleet.list_holders(A)["1"])
+    assert fleet.list_holders(A) == {"1": [A, B]}
 
 
 def test_adding_a_backup_to_a_directory_keeps_the_last_copy_of_another_site(fleet, tmp_path):

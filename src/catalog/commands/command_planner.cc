@@ -8,6 +8,7 @@
 #include "catalog/commands/content_rules.h"
 #include "catalog/commands/operation_plans.h"
 #include "catalog/commands/retry_rules.h"
+#include "catalog/commands/substitute_rules.h"
 #include "catalog/commands/synchronization.h"
 #include "catalog/commands/table_rules.h"
 #include "catalog/state/catalog_queries.h"
@@ -216,6 +217,7 @@ void plan_first_attempt(const CatalogState& state, const CommandInput& input, pr
     if (input.command.has_table() && check_table_ingest(dataset, input, difference)) {
       *change.mutable_table() = input.command.table();
     }
+    check_substitute_ingest(state, input, difference);
     check_contents(dataset, input, difference);
     if (try_require_name(input, difference.puts, change)) return;
     add_effects(input, difference, change);
@@ -280,6 +282,12 @@ proto::CatalogEntry plan_command(const CatalogState& state, const RequestContext
   if (!change.objects().empty() && change.command().required_name().empty()) {
     change.mutable_holder()->set_name(context.holder);
   }
+  // An operator's ingest makes the holder a manual replica, which is never evicted.
+  if (!command.puts().empty() && command.operation_id().empty() && !request.listing().is_accepted() &&
+      site.is_assigned(context.holder)) {
+    change.mutable_holder()->set_name(context.holder);
+    change.mutable_holder()->set_is_assigned(false);
+  }
   return entry;
 }
 
@@ -306,7 +314,13 @@ proto::CommandOutcome describe_outcome(const CatalogState& state, const RequestC
   describe_partitions(record.purged_partitions(), *outcome.mutable_purged_partitions());
   describe_partitions(record.repeated_partitions(), *outcome.mutable_repeated_partitions());
   for (const auto& [name, holder] : site.holders) {
-    if (command.is_purge() && holder.has_pending_purge() && name != context.holder) outcome.add_pending_holders(name);
+    if (!command.is_purge() || !holder.has_pending_purge() || name == context.holder) continue;
+    // A removed node never confirms, so it is named only if it has had any of these rows.
+    const auto had_partition = [&](PartitionNumber number) {
+      return std::ranges::contains(site.get_partition(number).copies, name, &PartitionCopy::holder);
+    };
+    if (context.is_configured(name) || std::ranges::any_of(record.purged_partitions(), had_partition))
+      outcome.add_pending_holders(name);
   }
   return outcome;
 }

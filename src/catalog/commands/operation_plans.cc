@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/error.h"
+#include "base/object_uri.h"
 #include "base/partition_digest.h"
 
 namespace coreset {
@@ -39,6 +40,8 @@ bool has_missing_rows(const CatalogState& state, const proto::OperationRecord& r
 proto::OperationRecord make_logged_record(proto::OperationRecord record) {
   const std::string dataset = record.parameters().dataset();
   record.set_parameters_digest(compute_digest(record.parameters().SerializeAsString()));
+  record.set_has_local_paths(
+      !std::ranges::all_of(record.parameters().paths(), [](const std::string& path) { return is_object_uri(path); }));
   record.clear_parameters();
   record.mutable_parameters()->set_dataset(dataset);
   record.clear_feature_columns();

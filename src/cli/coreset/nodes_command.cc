@@ -20,7 +20,8 @@ std::string format_time(const Json& unix_ms) {
 
 std::string describe_state(const Json& node) {
   if (!node.at("is_up")) return "down: " + escape_name(node.at("error").get<std::string>());
-  return node.at("has_other_configuration") ? "up, but its configuration lists other nodes than the leader's" : "up";
+  if (node.at("has_other_configuration")) return "up, but its configuration lists other nodes than the leader's";
+  return node.at("error").is_null() ? "up" : "up, but " + escape_name(node.at("error").get<std::string>());
 }
 
 std::string describe_member(const Json& member) {

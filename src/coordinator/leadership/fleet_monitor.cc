@@ -64,6 +64,7 @@ std::vector<NodeStatus> FleetMonitor::list_nodes() {
   for (NodeStatus& status : statuses->nodes) {
     const NodeHealth& health = report.at(status.node->name);
     status.error = health.error;
+    status.store_error = health.store_error;
     if (!health.error.empty()) continue;
     status.has_other_membership = health.membership_digest != digest;
     status.certificate_expiry_unix_ms = health.certificate_expiry_unix_ms;

@@ -14,6 +14,8 @@ struct NodeStatus {
   const NodeConfig* node = nullptr;
   // Why the node did not answer the last probe; empty if it did.
   std::string error;
+  // Of the same probe; see NodeHealth.
+  std::string store_error;
   // These are from its last answer to this process. The times are 0 if there was none.
   bool has_other_membership = false;
   std::int64_t certificate_expiry_unix_ms = 0;

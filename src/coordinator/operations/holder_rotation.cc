@@ -84,7 +84,13 @@ bool HolderRotation::apply_status(proto::SiteStatus& status, Milliseconds now, M
   }
   status =
       make_error_status(static_cast<ErrorCode>(status.error_code()), status.error_message() + errors_, status.state());
-  if (holders_.size() < 2 || !is_unavailable) return false;
+  // The site's own node may be waiting for its input, which another host's files cannot replace.
+  const bool must_stay = kind_ == proto::OPERATION_KIND_INGEST && holder_ == site_ &&
+                         status.state() != proto::SiteStatus::STATE_UNREACHABLE;
+  if (holders_.size() < 2 || !is_unavailable || must_stay) {
+    failure_time_.reset();
+    return false;
+  }
   if (!failure_time_) failure_time_ = now;
   if (now - *failure_time_ < std::min(kFailoverDelay, timeout)) return false;
   failure_time_.reset();

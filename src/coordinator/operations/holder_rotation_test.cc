@@ -3,6 +3,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "rpc/site_status.h"
+
 namespace coreset {
 namespace {
 
@@ -25,6 +27,23 @@ TEST(HolderRotationTest, OnlyATableOfObjectsHasASubstitute) {
 
   EXPECT_THAT(list_table_holders("/data/part-0.parquet"), testing::ElementsAre("a"));
   EXPECT_THAT(list_table_holders("s3://data/part-0.parquet"), testing::ElementsAre("a", "b"));
+}
+
+// Returns the holder that is chosen after the current one has answered with `state` for a minute.
+std::string choose_after_failures(HolderRotation& rotation, proto::SiteStatus::State state) {
+  for (const Milliseconds time : {Milliseconds(0), Milliseconds(60'000)}) {
+    rotation.choose_holder({"a", "b"});
+    proto::SiteStatus status = make_error_status(ErrorCode::kUnavailable, "unavailable", state);
+    rotation.apply_status(status, time, std::chrono::minutes(5));
+  }
+  return rotation.choose_holder({"a", "b"});
+}
+
+TEST(HolderRotationTest, AnIngestLeavesTheSitesOwnNodeOnlyIfThatIsUnreachable) {
+  HolderRotation rotation("a", proto::OPERATION_KIND_INGEST);
+  EXPECT_EQ(choose_after_failures(rotation, proto::SiteStatus::STATE_FAILED), "a");
+  EXPECT_EQ(choose_after_failures(rotation, proto::SiteStatus::STATE_UNREACHABLE), "b");
+  EXPECT_EQ(choose_after_failures(rotation, proto::SiteStatus::STATE_FAILED), "a");
 }
 
 }  // namespace

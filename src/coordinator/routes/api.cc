@@ -72,11 +72,12 @@ HttpResponse list_nodes(const Call& call) {
   const auto encode_time = [](std::int64_t unix_ms) { return unix_ms == 0 ? Json() : Json(unix_ms); };
   Json nodes = Json::array();
   for (const NodeStatus& status : call.context.monitor.list_nodes()) {
+    const std::string& error = status.error.empty() ? status.store_error : status.error;
     nodes.push_back({{"name", status.node->name},
                      {"role", get_role_name(status.node->role)},
                      {"region", status.node->region.empty() ? Json() : Json(status.node->region)},
                      {"is_up", status.error.empty()},
-                     {"error", status.error.empty() ? Json() : Json(status.error)},
+                     {"error", error.empty() ? Json() : Json(error)},
                      {"has_other_configuration", status.has_other_membership},
                      {"last_success_unix_ms", encode_time(status.last_success_unix_ms)},
                      {"certificate_expiry_unix_ms", encode_time(status.certificate_expiry_unix_ms)}});
