@@ -300,6 +300,41 @@ def test_an_export_does_not_replace_a_registered_object(store):
         coreset.export_labels(store.assign_labels(), uri, site=store.sites[0], config_path=store.config_path)
 
 
+@pytest.mark.parametrize(
+    "is_overtaken",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="Arrow has no conditional write to S3"),
+        ),
+    ],
+)
+def test_an_export_does_not_replace_the_object_of_a_later_one(store, is_overtaken):
+    store.write_day(1)
+    store.ingest_everywhere()
+    job_id, uri = store.assign_labels(), f"{store.prefix_uri}/labels/{store.sites[0]}.parquet"
+    store.export_labels(job_id, sites=store.sites[:1])
+    labels = store.server.read_table(uri)
+    watermark = (
+        pq.read_metadata(pa.BufferReader(store.server.read_bytes(uri))).metadata[b"coreset.export_order"].split()[1:]
+    )
+    later_labels = labels.slice(0, 1).replace_schema_metadata(
+        {"coreset.export_order": b" ".join([b"1000000", *watermark])}
+    )
+
+    def write_before_completion(request):
+        if request.method == "POST" and "uploadId" in request.query:
+            store.server.write_table(uri, later_labels)
+
+    if is_overtaken:
+        store.proxy.choose_fault = write_before_completion
+    else:
+        store.server.write_table(uri, later_labels)
+    store.export_labels(job_id, sites=store.sites[:1])
+    assert store.server.read_table(uri).num_rows == 1
+
+
 def test_credentials_and_the_endpoint_stay_at_the_site(store):
     store.write_day(1)
     store.ingest_everywhere()

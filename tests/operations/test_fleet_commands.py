@@ -12,7 +12,7 @@ import numpy as np
 import pyarrow.parquet as pq
 import pytest
 from fleet import Fleet, make_rows, write_table
-from pyarrow import feather
+from pyarrow import ipc
 from site_operations import hold_writer_lock, list_child_ids, list_site_states, run_site_process
 
 import coreset
@@ -226,7 +226,8 @@ def test_ingest_continues_if_the_sites_directory_is_emptied_under_it(fleet, rows
 @pytest.mark.parametrize("name", ["rows.parquet", "rows.arrow", "rows.npy"])
 def test_site_waits_for_a_file_that_is_half_written(fleet, rows, name):
     path = write_table(fleet.input_root / "rows.parquet", embedding=rows[:100].tolist())
-    feather.write_feather(pq.read_table(path), path.with_suffix(".arrow"))
+    with ipc.new_file(path.with_suffix(".arrow"), (table := pq.read_table(path)).schema) as writer:
+        writer.write_table(table)
     np.save(path.with_suffix(".npy"), rows[:100])
     contents = (path := path.with_name(name)).read_bytes()
     path.write_bytes(contents[: len(contents) // 2])
