@@ -223,6 +223,8 @@ TEST_F(CoordinatorTest, EveryRouteIsDocumentedAndMatchesItsSchema) {
   }
   call_route("GET", "/v1/operations/{operation_id}");
   call_route("GET", "/v1/datasets/{dataset}/sites/{site}/holders/{holder}/operations/{operation_id}");
+  call_route("POST", "/v1/datasets/{dataset}/sites/{site}/holders/{holder}/operations/{operation_id}",
+             {{"label_count", 1}});
   call_route("POST", "/v1/operations/{operation_id}/cancel");
   cluster.set_reachable("west/0", true);
   // A running operation prevents the deletion of its dataset.

@@ -45,6 +45,19 @@ def test_cancellation_counts_a_site_that_has_committed_but_not_reported(fleet, r
     assert totals == ["cancelled", 3, 300, 300]
 
 
+def test_cancellation_counts_an_export_that_the_relay_has_not_reported(fleet):
+    fleet.ingest_everywhere(10)
+    job_id = fleet.finish_job(fleet.client.assign_labels(fleet.run_job()["job_id"]))["job_id"]
+    for site in (A, B):
+        fleet.set_node_state(site, "cut")
+    output = fleet.output_root / "{site}.parquet"
+    operation = fleet.client.export_labels(job_id, output, sites=[A, B])
+    fields = f'kind: OPERATION_KIND_EXPORT parameters {{ job_id: "{job_id}" output: "{output}" }}'
+    assert "STATE_DONE" in run_site_process(fleet, A, operation, fields)
+    cancelled = fleet.client.cancel_operation(operation["operation_id"])
+    assert (list_site_states(fleet.client, operation), cancelled["label_count"]) == (["done", "failed"], 10)
+
+
 def test_restored_job_store_does_not_resume_a_cancelled_operation(fleet, rows, tmp_path):
     ingest_day(fleet, 1, rows)
     operation, _ = start_ingest_without_b(fleet, 2, rows, replace=True)

@@ -1,6 +1,7 @@
 #include "catalog/commands/operation_plans.h"
 
 #include <algorithm>
+#include <optional>
 #include <utility>
 
 #include "base/error.h"
@@ -13,10 +14,11 @@ namespace {
 // Each has a thread per region, and a process per site.
 constexpr std::size_t kMaxRunningOperationCount = 32;
 
-proto::SiteStatus make_status(proto::SiteStatus::State state, ErrorCode code = {}) {
+// Done without an error code.
+proto::SiteStatus make_status(std::optional<ErrorCode> code) {
   proto::SiteStatus status;
-  status.set_state(state);
-  status.set_error_code(std::to_underlying(code));
+  status.set_state(code ? proto::SiteStatus::STATE_FAILED : proto::SiteStatus::STATE_DONE);
+  if (code) status.set_error_code(std::to_underlying(*code));
   return status;
 }
 
@@ -88,7 +90,7 @@ proto::CatalogEntry plan_operation_results(const CatalogState& state, const std:
     result.set_name(site.name());
     proto::SiteStatus& status = *result.mutable_status() = results.at(site.name());
     if (status.state() == proto::SiteStatus::STATE_DONE && has_missing_rows(state, record, site)) {
-      status = make_status(proto::SiteStatus::STATE_FAILED, ErrorCode::kUnavailable);
+      status = make_status(ErrorCode::kUnavailable);
     }
     status.clear_error_message();
     status.clear_added_row_count();
@@ -105,9 +107,7 @@ proto::CatalogEntry plan_operation_cancellation(const CatalogState& state, const
   if (has_ended(record)) throw Error(ErrorCode::kConflict, "cannot cancel operation_id={}: it has ended", operation_id);
   SiteResults results;
   for (const proto::OperationSite& site : record.sites()) {
-    results[site.name()] = site.command_id().empty()
-                               ? make_status(proto::SiteStatus::STATE_FAILED, ErrorCode::kCancelled)
-                               : make_status(proto::SiteStatus::STATE_DONE);
+    results[site.name()] = site.command_id().empty() ? make_status(ErrorCode::kCancelled) : make_status(std::nullopt);
   }
   proto::CatalogEntry entry = plan_operation_results(state, operation_id, results, unix_ms);
   entry.mutable_operation_changes(0)->set_is_cancelled(true);

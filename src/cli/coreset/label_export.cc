@@ -128,19 +128,20 @@ LabelExportResult export_site_labels(const ExportOptions& options, const std::st
   const auto catalog = dependencies.open_catalog(request.dataset, site);
   const ExportOrder order(*catalog, options.operation_index);
   request.metadata = order.encode_metadata();
+  const std::string operation_target = fmt::format(
+      "/v1/datasets/{}/sites/{}/holders/{}/operations/{}", encode_url_component(request.dataset),
+      encode_url_component(site), encode_url_component(options.site), encode_url_component(options.operation_id));
   dependencies.should_replace = [&] {
-    if (!options.operation_id.empty()) {
-      // Throws if the operation was cancelled, or has ended while this host was frozen.
-      std::ignore = client.send_bytes(
-          "GET", fmt::format("/v1/datasets/{}/sites/{}/holders/{}/operations/{}", encode_url_component(request.dataset),
-                             encode_url_component(site), encode_url_component(options.site),
-                             encode_url_component(options.operation_id)));
-    }
+    // Throws if the operation was cancelled, or has ended while this host was frozen.
+    if (!options.operation_id.empty()) std::ignore = client.send_bytes("GET", operation_target);
     if (!order.has_later_export(options.output_path)) return true;
     spdlog::warn("keeping output={}, since an export that started later has written it", options.output_path.string());
     return false;
   };
-  return export_store_labels(store, get_row_count(report, site), request, dependencies, stop_token);
+  const LabelExportResult result =
+      export_store_labels(store, get_row_count(report, site), request, dependencies, stop_token);
+  if (!options.operation_id.empty()) client.send_request("POST", operation_target, {{"label_count", result.row_count}});
+  return result;
 }
 
 void export_labels(const ClusterConfig& config, const Json& report, const std::vector<std::string>& sites,

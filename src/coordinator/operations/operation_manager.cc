@@ -211,6 +211,14 @@ OperationView OperationManager::cancel_operation(const std::string& operation_id
   return wait_for_operation(operation_id, {});
 }
 
+void OperationManager::complete_export(const std::string& operation_id, const std::string& site,
+                                       const proto::SiteStatus& status) {
+  commit_entry([&](const CatalogState& state) {
+    if (get_operation_record(state, operation_id).kind() != proto::OPERATION_KIND_EXPORT) return proto::CatalogEntry();
+    return plan_operation_results(state, operation_id, {{site, status}}, runtime_.get_unix_time().count());
+  });
+}
+
 void OperationManager::store_details(ActiveOperation& operation, const SiteResults& results) {
   const auto stored = operation.stored.lock();
   proto::OperationRecord record = *stored;

@@ -43,6 +43,9 @@ class OperationManager {
   [[nodiscard]] OperationView wait_for_operation(const std::string& operation_id, Milliseconds timeout);
   // See plan_operation_cancellation. Also asks the sites once to stop, which only saves them work.
   OperationView cancel_operation(const std::string& operation_id);
+  // Commits the result of a site that has written its labels. A relay reports only with its slowest site, so a
+  // cancellation would miss it. Has no effect on another kind of operation, or on a site that has a result.
+  void complete_export(const std::string& operation_id, const std::string& site, const proto::SiteStatus& status);
   // Newest first.
   [[nodiscard]] std::vector<proto::OperationRecord> list_operations(std::size_t limit);
 

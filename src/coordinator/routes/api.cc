@@ -246,6 +246,8 @@ constexpr auto kRoutes = std::to_array<Route>({
     {"GET", "/v1/operations/{operation_id}", get_operation, Audience::kReaders},
     {"GET", "/v1/datasets/{dataset}/sites/{site}/holders/{holder}/operations/{operation_id}", confirm_running_site,
      Audience::kRestrictedHolder},
+    {"POST", "/v1/datasets/{dataset}/sites/{site}/holders/{holder}/operations/{operation_id}", complete_site_export,
+     Audience::kRestrictedHolder},
     {"POST", "/v1/operations/{operation_id}/cancel", cancel_operation},
     {"GET", "/v1/datasets", list_datasets, Audience::kReaders},
     {"GET", "/v1/datasets/{dataset}", get_dataset, Audience::kReaders},

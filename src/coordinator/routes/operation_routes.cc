@@ -127,6 +127,12 @@ HttpResponse submit_operation(const Call& call, proto::OperationKind kind) {
       }));
 }
 
+void check_holder_permission(const Call& call) {
+  if (!can_hold_site(call, call.parameters.at("dataset"), call.parameters.at("site"))) {
+    call.context.caller.check_permission(Audience::kHolder, call.parameters);
+  }
+}
+
 }  // namespace
 
 HttpResponse submit_ingest_operation(const Call& call) { return submit_operation(call, proto::OPERATION_KIND_INGEST); }
@@ -150,15 +156,26 @@ HttpResponse get_operation(const Call& call) {
 }
 
 HttpResponse confirm_running_site(const Call& call) {
-  const std::string& operation_id = call.parameters.at("operation_id");
-  const std::string& name = call.parameters.at("site");
-  if (!can_hold_site(call, call.parameters.at("dataset"), name)) {
-    call.context.caller.check_permission(Audience::kHolder, call.parameters);
-  }
+  check_holder_permission(call);
   call.get_term().get_catalog().commit_entry([&](const CatalogState& state) {
-    check_site_running(state, operation_id, call.parameters.at("dataset"), name);
+    check_site_running(state, call.parameters.at("operation_id"), call.parameters.at("dataset"),
+                       call.parameters.at("site"));
     return proto::CatalogEntry();
   });
+  return make_json_response(Json::object());
+}
+
+HttpResponse complete_site_export(const Call& call) {
+  check_holder_permission(call);
+  const std::string& operation_id = call.parameters.at("operation_id");
+  const std::string& site = call.parameters.at("site");
+  const std::string dataset = get_operation_record(*call.read_catalog(), operation_id).parameters().dataset();
+  check_argument(dataset == call.parameters.at("dataset"), "operation_id={} is of another dataset", operation_id);
+  proto::SiteStatus status;
+  status.set_state(proto::SiteStatus::STATE_DONE);
+  status.set_label_count(call.parse_body().get_uint64("label_count"));
+  if (call.parameters.at("holder") != site) status.set_holder(call.parameters.at("holder"));
+  call.get_term().get_operations().complete_export(operation_id, site, status);
   return make_json_response(Json::object());
 }
 

@@ -12,6 +12,7 @@ HttpResponse list_operations(const Call& call);
 HttpResponse get_operation(const Call& call);
 // Throws kConflict unless the operation still waits for the site's result.
 HttpResponse confirm_running_site(const Call& call);
+HttpResponse complete_site_export(const Call& call);
 HttpResponse cancel_operation(const Call& call);
 
 }  // namespace coreset
