@@ -12,7 +12,8 @@ namespace coreset {
 namespace {
 
 constexpr std::array<char, 12> kMagic = {'c', 'o', 'r', 'e', 's', 'e', 't', ' ', 'l', 'o', 'g', '\n'};
-constexpr std::uint32_t kFormatVersion = 1;
+// Version 1 has the same layout, and fewer kinds of entries.
+constexpr std::uint32_t kFormatVersion = 2;
 // Allocated beyond the file's end, so that a full disk still takes the thousands of drops and deletions that free it.
 constexpr std::uint64_t kReserveSizeBytes = 1 << 20;
 
@@ -109,8 +110,8 @@ ReplicaState LogFile::load_state() {
   try {
     if (file_->get_status().size_bytes >= sizeof(FileHeader)) header = read_header<FileHeader>(*file_, 0);
     const bool is_header_valid = header.magic == kMagic && header.checksum == compute_header_checksum(header);
-    if (is_header_valid && header.version != kFormatVersion) {
-      throw Error(ErrorCode::kConflict, "cannot read {}: format_version={}, expected {}; run the release that wrote it",
+    if (is_header_valid && header.version > kFormatVersion) {
+      throw Error(ErrorCode::kConflict, "cannot read {}: format_version={}, expected at most {}; run the release that wrote it",
                   path_.string(), header.version, kFormatVersion);
     }
     end_ = read_records(*file_, state);

@@ -159,11 +159,11 @@ TEST_F(LogFileTest, UnreadableFileIsDamaged) {
 TEST_F(LogFileTest, LaterFormatAndSecondProcessAreRefused) {
   store_entries(1);
   std::string header = read_whole_file(disk, kPath).substr(0, 24);
-  header[12] = 2;
+  header[12] = 3;
   const auto checksum = std::bit_cast<std::array<char, 8>>(compute_checksum(header));
   disk.create_file(kPath)->write_at(0, header.append(checksum.begin(), checksum.end()));
   LogFile file(disk, kDirectory);
-  EXPECT_THAT([&] { std::ignore = file.load_state(); }, throws_error(ErrorCode::kConflict, "format_version=2"));
+  EXPECT_THAT([&] { std::ignore = file.load_state(); }, throws_error(ErrorCode::kConflict, "format_version=3"));
   EXPECT_THAT([&] { LogFile(disk, kDirectory); }, throws_error(ErrorCode::kConflict, "another process"));
 }
 
