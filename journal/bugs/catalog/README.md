@@ -175,3 +175,45 @@
 | [1582](1582-repeated-append-took-another-name.md) | A repeated purge erased a repeated append |
 | [1583](1583-repetition-of-a-lost-replacement.md) | A lost replacement could not be repeated |
 | [1584](1584-acceptance-conflicted-with-another-site.md) | An older disk could not be accepted after a file had moved or the columns had changed |
+| [2442](2442-cancelled-operation-committed.md) | A cancelled operation still committed |
+| [2443](2443-restore-resumed-an-ended-operation.md) | A restored job store ran an ended operation |
+| [2444](2444-fleet-drop-recorded-nothing-at-a-late-site.md) | A fleet drop recorded nothing at a late site |
+| [2445](2445-fleet-drop-had-an-old-base.md) | An earlier ingest undid a fleet drop after a restart |
+| [2446](2446-earlier-export-replaced-a-later-one.md) | An earlier export replaced a later one |
+| [2447](2447-operation-done-without-rows.md) | An operation was done with rows that no disk had |
+| [2448](2448-emptied-directory-failed-an-operation.md) | An emptied site directory failed an operation for good |
+| [2449](2449-shared-file-counted-at-every-site.md) | One file was ingested at every site |
+| [2450](2450-cancelled-totals-omitted-commits.md) | A cancelled operation's totals omitted commits |
+| [2453](2453-empty-region-list-selected-every-site.md) | An empty list of regions selected every site |
+| [2454](2454-deletion-left-a-cancelled-ingests-files.md) | Deleting a dataset left the files of a cancelled ingest |
+| [2477](2477-bound-of-another-form.md) | A bound of another form than the names dropped every day |
+| [2490](2490-backup-with-old-members-forked-the-log.md) | A backup from before a change of members forked the log |
+| [2491](2491-idle-leader-skipped-an-empty-relay.md) | An idle leader did not refill an empty relay |
+| [2492](2492-replaced-idle-leader-kept-serving.md) | A replaced leader kept serving while it was idle |
+| [2493](2493-stale-clone-took-over.md) | A stale clone of the job store took over |
+| [2494](2494-status-permitted-an-unsafe-restore.md) | The status permitted a restore that lost commits |
+| [2495](2495-former-member-voted-before-catching-up.md) | A former member voted before it had caught up |
+| [2496](2496-paused-recovery-stood-by-for-good.md) | A coordinator that paused during its recovery stood by for good |
+| [2497](2497-damaged-log-page-blocked-leadership.md) | One damaged page of the log's tables kept every coordinator from leading |
+| [2498](2498-backup-reader-blocked-leadership.md) | After any purge, a reader of the SQLite file kept a coordinator from leading |
+| [2499](2499-default-members-needed-the-leaders-region.md) | The default members of four regions needed the leader's region |
+| [2500](2500-relay-disk-faults-blocked-the-log.md) | A full or failing relay disk blocked the log for good |
+| [2501](2501-slow-link-never-led.md) | No coordinator led over a round trip of 3.5 s |
+| [2512](2512-import-without-permission.md) | A holder without write permission could rewrite another site's pins |
+| [2525](2525-table-retry-emptied-a-new-site.md) | A repeated `ingest_table` emptied a site that it had not known |
+| [2526](2526-iceberg-retry-undid-a-snapshot.md) | A retry with a reloaded Iceberg table undid a later snapshot |
+| [2527](2527-table-removed-other-rows.md) | `ingest_table` removed rows that only a replica held |
+| [2528](2528-table-of-equal-rows-counted-twice.md) | A table that replaced equal rows could count twice |
+| [2529](2529-renamed-feature-failed-at-every-site.md) | A renamed feature failed at every site |
+| [2530](2530-table-gap-blocked-jobs.md) | A store without rows on one day blocked every job on that range |
+| [2531](2531-table-failed-over-to-local-paths.md) | A table's ingest failed over to another host's paths |
+| [2540](2540-lost-registered-file-counted-as-a-copy.md) | A deleted or overwritten registered file counted as a copy |
+| [2541](2541-pinned-partitions-were-not-counted.md) | `dataset show` ignored partitions that only a job pins |
+| [2542](2542-unusable-disk-counted-as-a-holder.md) | A node that started without a usable disk counted as a holder |
+| [2543](2543-removed-node-was-listed-as-a-holder.md) | A removed node was listed as a holder |
+| [2544](2544-earlier-registrations-counted-twice.md) | Two registrations of one file counted twice after an upgrade |
+| [2545](2545-moved-holder-took-a-site-along.md) | A moved holder took a site to another region |
+| [2546](2546-removed-holder-blocked-every-erasure.md) | A removed holder kept every purge pending |
+| [2547](2547-manual-replica-was-evicted.md) | A manual replica was removed as surplus |
+| [2549](2549-restoring-a-backup-could-remove-a-last-copy.md) | The runbook's restore could remove another site's last copy |
+| [2550](2550-ingest-moved-to-a-holder-with-other-input.md) | An ingest moved to a holder with other input, and committed an empty day |

@@ -15,3 +15,8 @@
 | [2160](2160-outliers-in-the-profile.md) | Stationary rows solved from scratch on every night from the eleventh |
 | [2220](2220-sizes-before-the-last-move.md) | Sizes before the last move |
 | [2222](2222-open-new-field-in-a-large-segment.md) | Open: a new field in a large segment |
+| [2420](2420-warm-centers-without-a-cold-solution.md) | A warm job kept centers that a solution from scratch would have beaten |
+| [2421](2421-comparison-in-few-dimensions.md) | The comparison chose by noise in few dimensions |
+| [2422](2422-extreme-values-crashed-the-solver.md) | Extreme values crashed the solver |
+| [2423](2423-local-optima-of-outliers.md) | Jobs with k = 50 ended in poor local optima of their outliers |
+| [2424](2424-open-recluster-local-optima.md) | Open: `recluster` and a job find different local optima |

@@ -18,3 +18,7 @@
 | [1192](1192-open-three-levels-of-weight.md) | Three levels of weight in one cell were refused at some seeds |
 | [1301](1301-open-rows-chosen-by-their-hash.md) | Open: rows that are chosen by their hash avoid the sample |
 | [2221](2221-group-between-two-boundaries.md) | A group between two boundaries |
+| [2400](2400-shrunken-groups-under-an-inherited-plan.md) | An inherited plan dropped the last rows of a distant group |
+| [2401](2401-plan-made-beside-outliers.md) | A plan that was made beside outliers broke ε, or got its series refused |
+| [2402](2402-stale-explained-share.md) | An inherited plan kept its first night's explained share |
+| [2403](2403-distant-row-shared-a-cell-factor.md) | A distant row shared the weight factor of heavy rows |

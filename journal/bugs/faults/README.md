@@ -20,3 +20,5 @@
 | [1164](1164-open-silent-excluded-node-delays-jobs.md) | Open: after a restore, a silent excluded or retired node delays each job |
 | [1240](1240-site-did-not-listen.md) | Not reproduced: a site did not listen after a restore |
 | [1484](1484-shutdown-freed-the-reserve.md) | A restart on a full disk lost the job store's reserve |
+| [2452](2452-stalled-process-hung-an-operation.md) | A stalled process kept an operation running for ever |
+| [2510](2510-slice-damage-during-a-job.md) | Damage to a relay's slice during a job changed the result |

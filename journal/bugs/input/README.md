@@ -33,3 +33,10 @@
 | [1323](1323-empty-table-without-types.md) | A closed store's empty query result was refused |
 | [1344](1344-empty-slice-of-strings.md) | `ingest_rows` refused a table with an empty chunk |
 | [1486](1486-numeric-second-header.md) | A pivot table's second header was clustered as a row |
+| [2451](2451-half-written-file-failed-an-operation.md) | A half-written file failed an operation at once |
+| [2511](2511-unfinished-day-was-empty.md) | A day that was still being written was ingested as a day without rows |
+| [2520](2520-s3-output-written-locally.md) | An `s3://` output went to a local directory |
+| [2521](2521-replaced-object-read-as-a-mixture.md) | A replaced object was read as a mixture of two versions |
+| [2522](2522-run-ignored-the-layout-on-s3.md) | `run` ignored regions and sites below a prefix |
+| [2523](2523-untyped-null-vectors-refused.md) | A part of untyped null vectors was refused |
+| [2524](2524-marker-of-the-same-second.md) | An old `_SUCCESS` of the same second finished a write on S3 |

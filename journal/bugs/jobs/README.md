@@ -37,3 +37,11 @@
 | [1363](1363-store-outage-charged-to-a-relay.md) | An outage of the job store counted as a relay's |
 | [1364](1364-expired-rerun-beside-a-new-replica.md) | An expired rerun waited, and reported a healthy replica's disk as lost |
 | [1480](1480-lost-jobs-exceeded-the-lock-table.md) | The results of many lost jobs were never erased |
+| [2404](2404-rerun-after-damage-to-the-plan-source.md) | A rerun blamed the service for damage to its predecessor |
+| [2405](2405-two-renewals-waited-for-each-other.md) | Two jobs that abandoned their plans waited for each other's relay memory |
+| [2470](2470-new-key-in-a-busy-series.md) | A new key in a series returned the job of another key |
+| [2472](2472-restore-ran-an-ended-job.md) | A restored job store ran a refused job again, and hid the lost nights |
+| [2474](2474-deletion-after-a-failed-wait.md) | A deletion that committed late was applied only at the next restart |
+| [2475](2475-pin-of-a-refused-job.md) | A job that was refused without a quorum kept its pin |
+| [2476](2476-deleted-source-of-an-accepted-job.md) | Deleting a job refused its accepted rerun |
+| [2478](2478-lost-jobs-on-a-full-store.md) | A restored job store on a full disk kept every coordinator from leading |

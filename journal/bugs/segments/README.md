@@ -34,3 +34,4 @@
 | [1492](1492-changed-share-without-scales.md) | A standardized job from initial centers reported a wrong changed share |
 | [1495](1495-open-price-tier-takes-another-value.md) | Open: segments swap IDs if they move to other segments' earlier values |
 | [1560](1560-comparison-of-id-matchings.md) | Comparing ID matchings on planted segments |
+| [2471](2471-ids-after-changing-exclusions.md) | Segment IDs referred to an old night when the excluded sites changed |

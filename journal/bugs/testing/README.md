@@ -9,3 +9,5 @@
 | [0973](0973-sanitizer-reports-in-tests.md) | Two C++ tests had undefined behavior |
 | [1300](1300-audit-of-documented-limits.md) | Audit of the documented limits |
 | [1329](1329-race-in-the-mock-registry.md) | A storage test raced on its mock catalog |
+| [2406](2406-chains-too-small-to-fail.md) | The chains in CI could not show a stale plan |
+| [2514](2514-tests-that-depended-on-timing.md) | Tests that depended on timing, or could not fail |

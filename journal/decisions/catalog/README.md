@@ -14,3 +14,11 @@
 | [2040](2040-copies-that-repair-themselves.md) | Copies that repair themselves |
 | [2041](2041-late-rows-and-deleting-a-dataset.md) | Late rows, and deleting a dataset |
 | [2201](2201-ingests-and-pins-after-years.md) | Ingests and pins after years |
+| [2440](2440-operations-in-the-log.md) | Operations are ordered by the catalog's log |
+| [2441](2441-one-file-at-several-sites.md) | How an operation recognizes one file at several sites |
+| [2502](2502-recovery-asks-the-other-relays.md) | A recovery asks the other relays |
+| [2503](2503-heartbeats-of-the-log.md) | The leader calls idle members every 20 s |
+| [2504](2504-the-log-names-the-job-stores-server.md) | The log names the job store's server |
+| [2505](2505-no-results-without-a-recovery-quorum.md) | A new leader serves no results without a recovery quorum |
+| [2533](2533-the-catalog-orders-a-tables-ingests.md) | The catalog orders a table's ingests |
+| [2548](2548-a-copy-counts-while-its-holder-confirms-it.md) | A copy counts while its holder confirms it |

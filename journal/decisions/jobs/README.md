@@ -20,3 +20,4 @@
 | [1962](1962-coordinator-estimates.md) | Estimates of the coordinator's memory and of a job's time | |
 | [2081](2081-series-after-a-purge.md) | A series after a purge | |
 | [2082](2082-years-of-use.md) | Years of use | |
+| [2473](2473-ends-of-jobs-in-the-log.md) | The log has each end of a job without a result |
