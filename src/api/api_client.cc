@@ -6,6 +6,7 @@
 #include "api/json.h"
 #include "rpc/credentials.h"
 #include "rpc/http.h"
+#include "rpc/wire_format.h"
 
 namespace coreset {
 namespace {
@@ -45,6 +46,7 @@ struct ApiClient::State {
   std::string exchange(HttpRequest request, Milliseconds wait_time, const std::function<void()>& begin_attempt = {},
                        const BodySink& body_sink = {}) {
     request.headers.emplace("content-type", "application/json");
+    request.headers.emplace(kProtocolVersionHeader, std::to_string(kProtocolVersion));
     if (!options.keeps_connections) request.headers.emplace("connection", "close");
     const HttpCallOptions call_options{
         .progress_timeout = progress_timeout + wait_time, .body_sink = body_sink, .stop_token = options.stop_token};

@@ -14,6 +14,9 @@
 
 namespace coreset {
 
+// Has the caller's kProtocolVersion, which the routes that change a holder's records require.
+inline constexpr const char* kProtocolVersionHeader = "coreset-protocol-version";
+
 struct ApiClientOptions {
   // Measured from a request's first failure. The default covers a standby's takeover.
   double retry_seconds = 20;

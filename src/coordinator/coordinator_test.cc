@@ -8,6 +8,7 @@
 #include <numeric>
 #include <thread>
 
+#include "api/api_client.h"
 #include "api/job_json.h"
 #include "base/message.h"
 #include "coordinator/routes/api.h"
@@ -15,9 +16,12 @@
 #include "formats/npy.h"
 #include "job_store/testing/postgresql_server.h"
 #include "rpc/credentials.h"
+#include "rpc/wire_format.h"
 
 namespace coreset {
 namespace {
+
+const std::pair<std::string, std::string> kVersionHeader(kProtocolVersionHeader, std::to_string(kProtocolVersion));
 
 using testing::HasSubstr;
 
@@ -85,8 +89,11 @@ class CoordinatorTest : public testing::Test {
   }
 
   HttpResponse send_request(const std::string& method, const std::string& target, const std::string& body = "") {
-    HttpResponse response = coordinator->handle_request(
-        {.method = method, .target = target, .headers = {{"authorization", "Bearer " + token}}, .body = body});
+    HttpResponse response =
+        coordinator->handle_request({.method = method,
+                                     .target = target,
+                                     .headers = {{"authorization", "Bearer " + token}, kVersionHeader},
+                                     .body = body});
     if (response.write_body) {
       response.write_body([&](std::string_view bytes) { response.body += bytes; });
       response.write_body = nullptr;
@@ -325,6 +332,7 @@ TEST_F(CoordinatorTest, RecordedHolderWithoutWritePermissionOnlySynchronizes) {
   const auto send_as_replica = [&](const proto::CatalogRequest& request) {
     return coordinator->handle_request({.method = "POST",
                                         .target = "/v1/datasets/default/sites/west%2F0/holders/west%2F1/catalog",
+                                        .headers = {kVersionHeader},
                                         .body = request.SerializeAsString(),
                                         .client_site = "west/1"});
   };
@@ -339,6 +347,17 @@ TEST_F(CoordinatorTest, RecordedHolderWithoutWritePermissionOnlySynchronizes) {
   };
   expect_error(send_with_token("west%2F0", "east%2F0", synchronization), 400, "region=east, expected west");
   expect_error(send_with_token("north", "north", drop), 400, "north");
+}
+
+TEST_F(CoordinatorTest, HolderOfAnotherProtocolVersionIsRefusedByName) {
+  for (const std::string route : {"catalog", "import"}) {
+    HttpRequest request{.method = "POST",
+                        .target = "/v1/datasets/default/sites/west%2F0/holders/west%2F0/" + route,
+                        .headers = {{"authorization", "Bearer " + token}}};
+    expect_error(coordinator->handle_request(request), 400, "holder=west/0 has an earlier one");
+    request.headers[kProtocolVersionHeader] = "999";
+    expect_error(coordinator->handle_request(request), 400, "holder=west/0 has protocol_version=999");
+  }
 }
 
 TEST_F(CoordinatorTest, DownloadsMatchTheReportAndSurviveRestart) {

@@ -1,7 +1,9 @@
 """A replica whose node has neither replica_of nor the API token follows its site, and cannot change it."""
 
 import http.client
+import re
 import ssl
+import subprocess
 from contextlib import closing
 
 import numpy as np
@@ -12,6 +14,7 @@ from replicated_site import has_stored_rows
 from restorable_deployment import with_sqlite
 
 import coreset
+from harness.product import BINARY_DIRECTORY
 from polling import wait_until
 
 pytestmark = with_sqlite
@@ -76,12 +79,15 @@ def test_replica_cannot_import_its_site(deployment):
     context.check_hostname = False
     context.load_cert_chain(credentials / "nodes/b.pem")
 
+    version_text = subprocess.check_output([BINARY_DIRECTORY / "coresetd", "--version"], text=True)
+    headers = {"coreset-protocol-version": re.search(r"protocol_version=(\d+)", version_text)[1]}
+
     def send_empty_request(route):
         with closing(http.client.HTTPConnection(deployment.get_address("main"))) as connection:
             connection.connect()
             # The server requests a certificate only from a client that sends the nodes' server name.
             connection.sock = context.wrap_socket(connection.sock, server_hostname="node.invalid")
-            connection.request("POST", f"/v1/datasets/default/sites/a/holders/b/{route}", b"")
+            connection.request("POST", f"/v1/datasets/default/sites/a/holders/b/{route}", b"", headers)
             return connection.getresponse().status
 
     assert send_empty_request("catalog") == 200

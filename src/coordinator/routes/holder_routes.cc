@@ -4,12 +4,15 @@
 #include <cmath>
 #include <ranges>
 
+#include "api/api_client.h"
 #include "base/message.h"
 #include "catalog/state/catalog_queries.h"
 #include "coordinator/admission/job_admission.h"
 #include "coordinator/admission/site_location.h"
 #include "coordinator/routes/copy_routes.h"
 #include "migration/holder_import_planner.h"
+#include "rpc/node_name.h"
+#include "rpc/wire_format.h"
 
 namespace coreset {
 namespace {
@@ -59,6 +62,17 @@ HolderPermission authorize_holder(const Call& call) {
   return HolderPermission::kWholeSite;
 }
 
+// A program of another release may misread the holder's files, and would report them as lost.
+void check_protocol_version(const Call& call) {
+  const auto header = call.request.headers.find(kProtocolVersionHeader);
+  const std::string version = header == call.request.headers.end() ? "" : header->second;
+  check_argument(version == std::to_string(kProtocolVersion),
+                 "coordinator={} has protocol_version={}, but the program at holder={} has {}; run the same release of "
+                 "coreset, coresetd and the Python package on both",
+                 call.context.node_name, kProtocolVersion, get_holder(call),
+                 version.empty() ? "an earlier one" : fmt::format("protocol_version={:.16}", escape_name(version)));
+}
+
 void validate_command(const proto::Command& command) {
   for (const std::string& name : command.drops()) validate_name("partition", name);
   for (const proto::PartitionPut& put : command.puts()) {
@@ -92,6 +106,7 @@ HttpResponse handle_catalog_request(const Call& call) {
   const bool is_write = request.has_command() || request.is_waiting() || request.listing().is_accepted();
   if (is_write && permission == HolderPermission::kOwnCopies && !is_substitute_ingest(call, request))
     check_write_permission(call);
+  check_protocol_version(call);
   // A drop needs no disk, and a recorded holder may have lost its site's region.
   if (!is_recorded_holder(call) && request.has_listing()) check_holder_region(call);
   validate_command(request.command());
@@ -104,6 +119,7 @@ HttpResponse handle_catalog_request(const Call& call) {
 
 HttpResponse handle_holder_import(const Call& call) {
   const HolderPermission permission = authorize_holder(call);
+  check_protocol_version(call);
   if (!is_recorded_holder(call)) check_holder_region(call);
   const auto request = parse_message<proto::HolderImport>(call.request.body);
   for (const auto& held : request.partitions()) validate_name("partition", held.description().name());
