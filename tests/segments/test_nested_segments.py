@@ -42,11 +42,25 @@ def test_sizes_centers_and_cost_are_those_of_the_unions(fleet, options):
         np.testing.assert_allclose(centers, means, atol=0.03)
         np.testing.assert_allclose(source["cluster_sizes"], np.bincount(labels), rtol=0.02)
         cost = ((rows - centers[labels]) ** 2).sum() / (2 if is_cosine else 1)
-        assert source["estimated_cost"] == pytest.approx(cost, rel=0.05 if is_cosine else 0.02)
+        assert source["estimated_cost"] == pytest.approx(cost, rel=0.02)
         flat = fleet.finish_job(fleet.client.recluster_job(source["job_id"], k))
         assert flat["parent_ids"] is None
         assert cost < 1.2 * flat["estimated_cost"]
     assert fleet.finish_job(fleet.client.rerun_job(source["job_id"]))["parent_ids"] == source["parent_ids"]
+
+
+def test_cosine_cost_holds_for_one_tight_segment_beside_diffuse_ones(fleet):
+    rows = np.random.default_rng(0).normal(size=(6000, 32))
+    rows[:3000, 0] += 100
+    rows = (rows / np.linalg.norm(rows, axis=1, keepdims=True)).astype(np.float32)
+    fleet.ingest_rows(Fleet.A, rows, dataset="mixed")
+    job = fleet.run_job(100, dataset="mixed", metric="cosine", excluded_sites=Fleet.SITES[1:])
+    labels = (rows @ fleet.client.fetch_centers(job["job_id"]).T).argmax(axis=1)
+    for k in (20, 5):
+        job = nest_segments(fleet, job["job_id"], k)
+        labels = np.array(job["parent_ids"])[labels]
+        cost = (1 - (rows * fleet.client.fetch_centers(job["job_id"])[labels]).sum(axis=1)).sum()
+        assert job["estimated_cost"] == pytest.approx(cost, rel=0.02)
 
 
 def test_fetch_writes_the_parents_instead_of_a_model(fleet, tmp_path):

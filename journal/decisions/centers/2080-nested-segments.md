@@ -3,9 +3,9 @@
 **Problem.** `recluster` moves its centers freely, so a coarse segment cuts through fine ones, and reports at two levels do not add up.
 
 **Decision.** `--nested` solves k-means on the source's centers, weighted by their sizes, and gives each its nearest result as its parent.
-It reads no coreset row. The cost of a union is the source's cost plus each size times the squared distance to the parent. On 3,000 Gaussian
+Except under cosine distance, it reads no coreset row. The cost of a union is the source's cost plus each size times the squared distance to the parent. On 3,000 Gaussian
 rows, nested from 40 to 10 and then to 3 segments, that was within 2% of the exact cost, and the cost within 1.2 times that of a free
-`recluster`. Under cosine distance the sum needs the length of each segment's mean, which no job stores; the overall mean length was 3.2% off.
+`recluster`. Under cosine distance the sum needs the length of each segment's mean, which a sample of the coreset supplies.
 
 A union of Voronoi cells is not a Voronoi cell, so the nearest parent center gives other labels. Options for `assign` and `predict`:
 

@@ -2,9 +2,11 @@
 
 #include <algorithm>
 #include <map>
+#include <numeric>
 #include <ranges>
 
 #include "algorithm/clusters/center_arithmetic.h"
+#include "algorithm/segments/labeling.h"
 #include "base/matrix_operations.h"
 #include "base/parallel.h"
 
@@ -33,10 +35,32 @@ std::vector<std::uint32_t> choose_parents(Float64MatrixView rows, const Float64M
 
 }  // namespace
 
+std::vector<double> estimate_mean_lengths(WeightedView rows, Float64MatrixView centers, std::span<const double> sizes,
+                                          double cosine_cost) {
+  const ColumnFactors factors(centers.dimension, 1);
+  const Labeling labeling(rows, centers, find_labels(rows.points, centers, factors), factors);
+  std::vector<double> mean_costs(sizes.size());
+  std::vector<double> weights(sizes.size());
+  for (const auto [label, cost, weight] : std::views::zip(labeling.labels, labeling.costs, rows.weights)) {
+    mean_costs[label] += weight * cost;
+    weights[label] += weight;
+  }
+  for (auto [cost, weight] : std::views::zip(mean_costs, weights)) cost = weight > 0 ? cost / weight : 0;
+  const double sample_cost = std::inner_product(sizes.begin(), sizes.end(), mean_costs.begin(), 0.0);
+  const double factor = sample_cost > 0 ? cosine_cost / sample_cost : 0;
+  std::vector<double> lengths;
+  lengths.reserve(sizes.size());
+  for (const double cost : mean_costs) lengths.push_back(std::max(0.0, 1 - factor * cost));
+  return lengths;
+}
+
 NestedSegments merge_segments(Float64MatrixView centers, std::span<const double> sizes,
-                              const RowSolverOptions& options) {
+                              std::span<const double> mean_lengths, const RowSolverOptions& options) {
   const double min_weight = kEmptySegmentShare * std::ranges::max(sizes);
-  std::vector<double> weights(std::from_range, sizes);
+  // A segment's rows sum to its center times this.
+  std::vector<double> masses(std::from_range, sizes);
+  for (auto [mass, length] : std::views::zip(masses, mean_lengths)) mass *= length;
+  std::vector<double> weights = masses;
   for (double& weight : weights) weight = weight > 0 ? weight : min_weight;
   NestedSegments nested{choose_parents(centers, solve_rows({convert_matrix<float>(centers), weights}, options))};
 
@@ -53,10 +77,13 @@ NestedSegments merge_segments(Float64MatrixView centers, std::span<const double>
     for (auto [mean, value] : std::views::zip(nested.centers.get_row(parent), centers.get_row(child)))
       mean += share * (value - mean);
   }
-  for (std::size_t parent = 0; options.is_cosine && parent < parent_count; ++parent)
+  for (std::size_t parent = 0; options.is_cosine && parent < parent_count; ++parent) {
+    const double sum_length = parent_weights[parent] * compute_norm(nested.centers.get_row(parent));
+    nested.mean_lengths.push_back(nested.sizes[parent] > 0 ? sum_length / nested.sizes[parent] : 1);
     normalize_center(nested.centers.get_row(parent));
+  }
   for (const auto [child, parent] : std::views::enumerate(nested.parent_ids))
-    nested.cost += sizes[child] * compute_float64_cost(centers.get_row(child), nested.centers.get_row(parent));
+    nested.cost += masses[child] * compute_float64_cost(centers.get_row(child), nested.centers.get_row(parent));
   return nested;
 }
 

@@ -4,6 +4,7 @@
 #include <span>
 #include <vector>
 
+#include "algorithm/solver/clustering.h"
 #include "algorithm/solver/row_solver.h"
 
 namespace coreset {
@@ -15,12 +16,20 @@ struct NestedSegments {
   // The weighted mean of each parent's children, and the sum of their sizes.
   Float64Matrix centers;
   std::vector<double> sizes;
-  // The sum, over the fine segments, of the size times the squared distance to the parent's center.
+  // Under cosine distance, the length of the mean of each parent's rows.
+  std::vector<double> mean_lengths;
+  // What the rows' squared distances add up to beyond those from the fine centers.
   double cost = 0;
 };
 
-// Groups the segments with `centers` and `sizes` into at most options.k. A size may be 0. Deterministic.
+// Returns the length of the mean of each segment's unit rows, which is 1 minus their mean cosine distance from its
+// center. The sample `rows` only divides `cosine_cost` among the segments, so it and `centers` may have any one scale.
+[[nodiscard]] std::vector<double> estimate_mean_lengths(WeightedView rows, Float64MatrixView centers,
+                                                        std::span<const double> sizes, double cosine_cost);
+
+// Groups the segments with `centers` and `sizes` into at most options.k. A size may be 0. `mean_lengths` is empty
+// unless options.is_cosine. Deterministic.
 [[nodiscard]] NestedSegments merge_segments(Float64MatrixView centers, std::span<const double> sizes,
-                                            const RowSolverOptions& options);
+                                            std::span<const double> mean_lengths, const RowSolverOptions& options);
 
 }  // namespace coreset

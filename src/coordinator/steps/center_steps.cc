@@ -252,13 +252,20 @@ proto::JobResult nest_segments(JobOperation& operation, const proto::JobSetup& j
   operation.progress.start_step("solve");
   proto::JobResult result = inherit_result(source);
   const SolverOptions options = make_solver_options(job);
-  const NestedSegments nested = merge_segments(source.centers, source.result.cluster_sizes(),
+  // A nested source's rows are not those nearest to its centers, so it has stored its lengths.
+  std::vector<double> mean_lengths(std::from_range, source.result.mean_lengths());
+  if (options.is_cosine && mean_lengths.empty()) {
+    ScaledCoreset coreset(source.coreset_blobs, job);
+    mean_lengths = estimate_mean_lengths(read_drift_sample(coreset, source.centers.get_row_count()),
+                                         scale_centers(source.centers, coreset.get_value_scale()),
+                                         source.result.cluster_sizes(), source.result.estimated_cost());
+  }
+  const NestedSegments nested = merge_segments(source.centers, source.result.cluster_sizes(), mean_lengths,
                                                {.k = options.k, .seed = options.seed, .is_cosine = options.is_cosine});
   result.mutable_parent_ids()->Assign(nested.parent_ids.begin(), nested.parent_ids.end());
   result.mutable_cluster_sizes()->Assign(nested.sizes.begin(), nested.sizes.end());
-  // The mean of unit rows is shorter than their center, by their mean cosine distance from it.
-  const double cost_factor = result.transform().should_normalize() ? (1 - compute_mean_cost(result) / 2) / 2 : 1;
-  result.set_estimated_cost(result.estimated_cost() + cost_factor * nested.cost);
+  result.mutable_mean_lengths()->Assign(nested.mean_lengths.begin(), nested.mean_lengths.end());
+  result.set_estimated_cost(result.estimated_cost() + nested.cost / (options.is_cosine ? 2 : 1));
   store_centers(operation.dependencies.context, nested.centers, result);
   operation.progress.finish_step("solve");
   return result;
