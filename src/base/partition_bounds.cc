@@ -199,7 +199,7 @@ void check_range_is_unambiguous(Names all_names, std::string_view first, std::st
   if (first.empty() && last.empty()) return;
   std::set<std::string_view> distinct_names;
   for (const std::string_view name : all_names) {
-    if (!name.starts_with(kUnnamedPrefix) && name != kNullPartitionName)
+    if (!is_unnamed_partition(name) && get_parent_partition(name) != kNullPartitionName)
       distinct_names.insert(get_parent_partition(name));
   }
   const std::vector names(std::from_range, distinct_names);

@@ -84,7 +84,7 @@ void expect_bounds(const std::vector<BoundCase>& cases, const std::string& cause
 
 TEST(PartitionOrderTest, BoundOfAnotherFormThanTheNamesIsRefused) {
   expect_bounds(
-      {{{"2030-01-03", "2030-01-04", "2030-01-04+00000001", "2031-01-01", "+00000001", "history", kNullPartitionName},
+      {{{"2030-01-03", "2030-01-04", "+2030-01-04+00000001", "2031-01-01", "+00000001", "history", kNullPartitionName},
         {"2030-01-04", "2030-1-4", "2030-02", "2030", "9999-12-31", "0", "2030-01-04z", "history", kNullPartitionName},
         {"20300104", "203001", "2030/01/04", "2030.01.04", "2030_01_04", "30-01-04", "04-01-2030", "1893715200", "7",
          "dt=2030-01-04", "2030-01-04T00:00:00", "2030-W02", "2030-Jan-04", "yesterday", " 2030-01-04"}},

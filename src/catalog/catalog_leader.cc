@@ -175,6 +175,7 @@ proto::CatalogReply CatalogLeader::handle_request(const RequestContext& context,
       *reply.mutable_outcome() = describe_outcome(state, context, request.command());
     }
     if (!request.copies().empty()) decision.append_entry(plan_copy_binding(state, context, request));
+    decision.append_entry(plan_transfer_recovery(state, context, request));
     if (request.has_listing() && reply.outcome().required_name().empty()) {
       const auto compare_listing = [&] {
         return compare_disk(get_request_site(state, context), context.holder, listing);

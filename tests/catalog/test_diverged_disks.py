@@ -9,6 +9,7 @@ from restorable_deployment import with_sqlite
 
 import coreset
 from harness.product import CommandError
+from polling import wait_until
 
 pytestmark = with_sqlite
 
@@ -60,6 +61,39 @@ def test_refused_adoption_of_other_columns_keeps_the_rows(deployment):
     deployment.restart_nodes("a")
     deployment.expect_blocked_job("a", "has diverged from the catalog.*site-accept")
     assert has_stored_rows(deployment.get_disk("a"), 30)
+
+
+def test_adopted_late_rows_keep_the_confirmed_ones_that_took_their_name(deployment):
+    for holder, options in (("a", {}), ("b", {"replica_of": "a"})):
+        deployment.ingest_with_token(holder, 20, partition="day", **options)
+    deployment.back_up_disks("relay", "main")
+    deployment.stop_node("b")
+    deployment.ingest_with_token("a", 30, partition="day", append=True)
+    deployment.restore_disks("relay", "main")
+    deployment.ingest_with_token("b", 7, partition="day", append=True, replica_of="a")
+    deployment.run_site_command("site-accept", "a", adopt="all")
+    partitions = deployment.create_client().list_partitions()[0]["partitions"]
+    assert {entry["name"]: entry["row_count"] for entry in partitions if "day" in entry["name"]} == {
+        "day": 20,
+        "+day+00000001": 7,
+        "+day+00000002": 30,
+    }
+
+
+def test_adopted_copies_undo_no_drop_or_replacement(deployment):
+    client = deployment.create_client()
+    for partition, row_count in (("dropped", 20), ("replaced", 30)):
+        deployment.ingest_rows("a", make_rows(row_count), partition=partition)
+    deployment.run_job()
+    coreset.drop_partitions("dropped", site="a", config_path=deployment.config_path)
+    deployment.ingest_rows("a", make_rows(7), partition="replaced")
+    deployment.back_up_disks("relay", "main")
+    client.set_copies(2)
+    wait_until(lambda: client.get_copies()["missing_copy_count"] == 0)
+    deployment.restore_disks("relay", "main")
+    for holder, site in (("a", None), ("b", None), ("b", "a"), ("a", "b")):
+        deployment.run_site_command("site-accept", holder, replica_of=site, adopt="all")
+    assert deployment.count_clustered_rows() == 307
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="no copy of the commit and no witness of it remains")

@@ -1,5 +1,7 @@
 """ingest --partition DAY --append."""
 
+from contextlib import suppress
+
 import numpy as np
 import pyarrow.parquet as pq
 import pytest
@@ -40,7 +42,7 @@ def test_late_rows_at_some_sites_are_part_of_their_day_in_ranges_labels_and_drop
     output = f"{fleet.output_root}/{{site}}.parquet"
     fleet.finish_operation(fleet.client.export_labels(labels["job_id"], output, last_partition=DAY_1))
     table = pq.read_table(fleet.output_root / f"{A}.parquet").to_pydict()
-    assert table["id"] == [*range(100), 2000, 2001, 2002]
+    assert table["id"] == [2000, 2001, 2002, *range(100)]
     assert set(table["partition"]) == {DAY_1}
 
     assert fleet.finish_operation(fleet.client.drop_partitions(before=DAY_2))["removed_row_count"] == 304
@@ -60,18 +62,18 @@ def test_an_append_counts_once_and_ends_with_its_partition(fleet):
     for _ in range(2):
         fleet.ingest_rows(A, first, partition=DAY_1, append=True, key="again")
         fleet.ingest_rows(A, first, partition=DAY_2, append=True)
-    appends = {f"{DAY_1}+00000001": 5, f"{DAY_1}+00000002": 7, f"{DAY_1}+00000003": 5}
-    assert get_row_counts(fleet) == {DAY_1: 20, **appends, DAY_2: 20, f"{DAY_2}+00000001": 5}
+    appends = {f"+{DAY_1}+00000001": 5, f"+{DAY_1}+00000002": 7, f"+{DAY_1}+00000003": 5}
+    assert get_row_counts(fleet) == {DAY_1: 20, **appends, DAY_2: 20, f"+{DAY_2}+00000001": 5}
 
     assert fleet.ingest_rows(A, make_rows(30), partition=DAY_1)["removed_row_count"] == 37
     with pytest.raises(coreset.ConflictError, match="superseded"):
         fleet.ingest_rows(A, second, partition=DAY_1, append=True)
     fleet.ingest_rows(A, make_rows(9), partition=DAY_1, append=True)
     fleet.ingest_rows(A, make_rows(20), partition=DAY_2, purge=True)
-    assert get_row_counts(fleet) == {DAY_1: 30, f"{DAY_1}+00000004": 9, DAY_2: 20}
+    assert get_row_counts(fleet) == {DAY_1: 30, f"+{DAY_1}+00000004": 9, DAY_2: 20}
     assert not any(first[0].tobytes() in path.read_bytes() for path in fleet.get_disk(A).rglob("*.rows"))
-    with pytest.raises(coreset.InvalidArgumentError, match="marks appends"):
-        fleet.ingest_rows(A, second, partition=f"{DAY_1}+00000009")
+    with pytest.raises(coreset.InvalidArgumentError, match="marks unnamed"):
+        fleet.ingest_rows(A, second, partition=f"+{DAY_1}+00000009")
 
 
 def test_a_changed_directory_replaces_only_late_rows_that_came_from_it(fleet, tmp_path):
@@ -88,3 +90,64 @@ def test_a_changed_directory_replaces_only_late_rows_that_came_from_it(fleet, tm
     with pytest.raises(coreset.ConflictError, match="another directory"):
         fleet.ingest_rows(A, day, **options)
     assert sum(get_row_counts(fleet).values()) == 5
+
+
+def test_a_name_that_resembles_an_append_is_a_partition_of_its_own(fleet):
+    name = f"{DAY_1}+00000001"
+    for partition in (DAY_1, name):
+        fleet.ingest_rows(A, make_rows(20), partition=partition, key=partition)
+        fleet.ingest_rows(A, make_rows(5, 1), partition=partition, append=True)
+    assert list(get_row_counts(fleet)) == [DAY_1, f"+{name}", name, f"+{name}+00000001"]
+    fleet.ingest_rows(A, make_rows(30, 2), partition=DAY_1)
+    assert get_row_counts(fleet) == {DAY_1: 30, name: 20, f"+{name}+00000001": 5}
+
+
+@pytest.mark.parametrize("options", [{"partition": DAY_1, "append": True}, {}], ids=["late", "unnamed"])
+def test_rewritten_and_compacted_files_add_no_row_twice(fleet, tmp_path, options):
+    fleet.ingest_rows(A, write_late_rows(tmp_path / "day", [1, 2]), partition=DAY_1, id_column="shopper")
+
+    def append_rows(directory_name, ids, register=False):
+        path = write_late_rows(tmp_path / directory_name, ids)
+        return fleet.ingest_rows(A, path, id_column="shopper", register=register, **options)["added_row_count"]
+
+    # The path of a copied file may be reused.
+    assert [append_rows("copied", [shopper]) for shopper in (3, 4, 5)] == [1, 1, 1]
+    assert [append_rows("compacted", ids) for ids in ([3, 4], [5, 4], [3, 4, 5], [1, 2, 3, 4, 5])] == [0] * 4
+    assert append_rows("registered", [6], register=True) == 1
+    with pytest.raises(coreset.ConflictError, match="was rewritten"):
+        append_rows("registered", [6, 7], register=True)
+    assert sum(get_row_counts(fleet).values()) == 6
+
+
+def test_an_append_to_a_purged_partition_or_after_a_later_append_needs_a_later_version(fleet):
+    fleet.ingest_rows(A, make_rows(20), partition=DAY_1)
+    version = fleet.ingest_rows(A, make_rows(19), partition=DAY_1, purge=True)["version"]
+    options = {"partition": DAY_1, "append": True}
+    with pytest.raises(coreset.ConflictError, match=f"purged.*--if-version {version}"):
+        fleet.ingest_rows(A, make_rows(5, 1), **options)
+    for _ in range(2):
+        fleet.ingest_rows(A, make_rows(5, 1), if_version=version, **options)
+    with pytest.raises(coreset.ConflictError, match="after --if-version"):
+        fleet.ingest_rows(A, make_rows(7, 2), if_version=version, **options)
+    assert sum(get_row_counts(fleet).values()) == 24
+
+
+def test_only_a_deliberate_empty_ingest_removes_the_late_rows_of_an_empty_day(fleet, tmp_path):
+    (directory := tmp_path / "empty").mkdir()
+    fleet.ingest_rows(A, directory, partition=DAY_1)
+    fleet.ingest_rows(A, make_rows(5), partition=DAY_1, append=True)
+    assert fleet.ingest_rows(A, directory, partition=DAY_1)["removed_row_count"] == 0
+    with pytest.raises(coreset.ConflictError, match="new --key"):
+        fleet.ingest_rows(A, directory, partition=DAY_1, allow_empty=True)
+    assert fleet.ingest_rows(A, directory, partition=DAY_1, allow_empty=True, key="omit")["removed_row_count"] == 5
+    assert get_row_counts(fleet) == {DAY_1: 0}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the catalog has checksums of files, not of rows")
+def test_a_copied_file_that_has_grown_adds_its_earlier_rows_only_once(fleet, tmp_path):
+    options = {"partition": DAY_1, "id_column": "shopper"}
+    fleet.ingest_rows(A, write_late_rows(tmp_path / "day", [1]), **options)
+    fleet.ingest_rows(A, write_late_rows(tmp_path, [2]), append=True, **options)
+    with suppress(coreset.ConflictError):
+        fleet.ingest_rows(A, write_late_rows(tmp_path, [2, 3]), append=True, **options)
+    assert sum(get_row_counts(fleet).values()) <= 3

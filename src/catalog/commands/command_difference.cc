@@ -26,9 +26,10 @@ PartitionList list_covered_partitions(const CommandInput& input, const PutsByNam
   }
   std::set<std::string_view> names(input.command.drops().begin(), input.command.drops().end());
   for (const std::string& name : input.command.drops()) names.insert_range(input.site.list_append_names(name));
+  const bool empties_partitions = input.empties_partitions();
   for (const auto& [name, put] : puts) {
     names.insert(name);
-    if (put->effect == PutEffect::kAddition || input.command.is_purge())
+    if (put->effect == PutEffect::kAddition || input.command.is_purge() || empties_partitions)
       names.insert_range(input.site.list_append_names(name));
   }
   for (const std::string_view name : names) {

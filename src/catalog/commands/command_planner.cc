@@ -203,7 +203,9 @@ bool try_require_name(const CommandInput& input, const std::vector<MatchedPut>& 
   });
   if (put == puts.end()) return false;
   change.mutable_command()->set_required_name(put->name);
-  if (!input.site.objects.contains(put->put->object_id())) change.add_objects()->set_object_id(put->put->object_id());
+  // An adopted object may have the only copy of its rows.
+  if (!input.command.is_adoption() && !input.site.objects.contains(put->put->object_id()))
+    change.add_objects()->set_object_id(put->put->object_id());
   return true;
 }
 

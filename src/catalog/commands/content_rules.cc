@@ -24,10 +24,8 @@ void check_replacements(const CommandInput& input, const CommandDifference& diff
     const PartitionState* replaced = input.site.find_current_partition(put.name);
     if (put.effect != PutEffect::kAddition || replaced == nullptr) continue;
     std::uint64_t replaced_row_count = replaced->description.row_count();
-    for (const std::string_view name : input.site.list_append_names(put.name)) {
-      if (const PartitionState* append = input.site.find_current_partition(name))
-        replaced_row_count += append->description.row_count();
-    }
+    for (const PartitionState* append : input.site.list_current_appends(put.name))
+      replaced_row_count += append->description.row_count();
     if (replaced_row_count == 0) continue;
     check_keeps_rows("partition=" + put.name, replaced_row_count, put.put->partition().row_count());
     // Rows that the name has had are no other export that reuses it.
@@ -172,18 +170,41 @@ void check_files_are_new(const CommandInput& input, const CommandDifference& dif
   }
 }
 
+// A registered file belongs to its partition even after a rewrite, since a copy or a backup restores the earlier rows.
+// Those are usually among the new ones. The path of a copied file may be reused.
+void check_paths_not_registered(const CommandInput& input, const proto::PartitionPut& put, std::string_view target) {
+  std::unordered_map<std::uint64_t, const PartitionState*> owners;
+  for (const PartitionState* partition : list_append_peers(input.site, target)) {
+    // The storage mode of an earlier release's partition is unknown. It had no appends with a parent.
+    if (!put.is_registered() && !has_parent_partition(partition->get_name())) continue;
+    for (const PartitionCopy& copy : partition->copies) {
+      if (!copy.is_registered) continue;
+      for (const proto::PartitionFile& file : copy.files.empty() ? partition->description.files() : copy.files) {
+        if (file.path_checksum() != 0 && file.row_count() > 0) owners.emplace(file.path_checksum(), partition);
+      }
+    }
+  }
+  for (const proto::PartitionFile& file : put.partition().files()) {
+    const auto owner = owners.find(file.path_checksum());
+    if (owner == owners.end()) continue;
+    throw Error(
+        ErrorCode::kConflict,
+        "cannot append to dataset={:?}: {} was rewritten, but is registered in partition={}, so rows might count "
+        "twice; drop that partition first, or restore the file and write the new rows to another one",
+        input.context.dataset, file.name(), owner->second->get_name());
+  }
+}
+
 // Refuses an addition that, if it is an export of current rows, would count them twice or take them from their holders.
 // Named partitions may have equal rows, and a holder may replace the rows that it has. `target` is that of an append.
 void check_not_rounded_copy(const CommandInput& input, const CommandDifference& difference, std::string_view target) {
   std::unordered_map<std::uint64_t, const PartitionState*> owners;
   const std::set<const PartitionState*> removed(std::from_range, difference.removed_partitions);
-  std::uint64_t site_checksum = 0;
   for (const PartitionState* partition : input.site.list_current_partitions()) {
     const bool is_compared =
         is_unnamed_partition(partition->get_name()) ||
         (input.command.is_append() && (target.empty() || get_parent_partition(partition->get_name()) == target));
     if (removed.contains(partition) || !is_compared) continue;
-    site_checksum += sum_float32_set_checksums(partition->description);
     owners.emplace(sum_float32_set_checksums(partition->description), partition);
     for (const auto* file : list_partition_files(*partition)) owners.emplace(file->float32_set_checksum(), partition);
   }
@@ -203,7 +224,10 @@ void check_not_rounded_copy(const CommandInput& input, const CommandDifference& 
     for (const proto::PartitionFile& file : added.files()) check_rows(file.name(), file.float32_set_checksum());
     if (!input.command.is_append()) continue;
     check_rows("the input", sum_float32_set_checksums(added));
-    if (site_checksum != 0 && site_checksum == sum_float32_set_checksums(added)) {
+    const auto compute_sum = [](const proto::CatalogPartition& partition) {
+      return RowSum{sum_float32_set_checksums(partition), 0};
+    };
+    if (!find_merged_partitions(list_append_peers(input.site, target), added, compute_sum).empty()) {
       throw make_rounding_error(input, "the input", "site=" + input.context.site);
     }
   }
@@ -235,6 +259,7 @@ void check_contents(const DatasetCatalog& dataset, const CommandInput& input, co
   if (!input.has_new_key()) {
     if (!is_unnamed_append) check_files_are_new(input, difference);
     check_not_rounded_copy(input, difference, target);
+    if (input.command.is_append()) check_paths_not_registered(input, *difference.puts.front().put, target);
   }
   if (is_unnamed_append) check_holds_all_partitions(input);
 }

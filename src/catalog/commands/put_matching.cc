@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <charconv>
+#include <map>
 #include <tuple>
 #include <unordered_map>
 
@@ -62,17 +63,9 @@ MatchedPut match_partition(const CommandInput& input, const proto::PartitionPut&
   return matched;
 }
 
-// Whether the put has all rows of `partitions`, and no others.
-bool has_all_rows(const PartitionList& partitions, const proto::CatalogPartition& put) {
-  using Lanes = std::array<std::uint64_t, 2>;
-  if (put.row_set_hash().empty()) return false;
-  auto remainder = ByteReader(put.row_set_hash(), "row_set_hash").read_value<Lanes>();
-  for (const PartitionState* partition : partitions) {
-    if (partition->description.row_set_hash().empty()) return false;
-    const auto lanes = ByteReader(partition->description.row_set_hash(), "row_set_hash").read_value<Lanes>();
-    remainder = {remainder[0] - lanes[0], remainder[1] - lanes[1]};
-  }
-  return remainder == Lanes{};
+RowSum read_row_set_hash(const proto::CatalogPartition& partition) {
+  if (partition.row_set_hash().empty()) return {};
+  return ByteReader(partition.row_set_hash(), "row_set_hash").read_value<RowSum>();
 }
 
 // Returns those of `partitions` that have the put's files, or none.
@@ -115,11 +108,8 @@ MatchedPut match_append(const CommandInput& input, const proto::PartitionPut& pu
     return input.key_checksum != 0 && partition.description.key_checksum() == input.key_checksum;
   };
   const bool is_key_stored = std::ranges::any_of(input.site.partitions, has_key);
-  PartitionList candidates = input.site.list_current_partitions();
-  std::erase_if(candidates, [&](const PartitionState* partition) {
-    return partition->description.row_count() == 0 || (is_key_stored && !has_key(*partition)) ||
-           (!target.empty() && get_parent_partition(partition->get_name()) != target);
-  });
+  PartitionList candidates = list_append_peers(input.site, target);
+  std::erase_if(candidates, [&](const PartitionState* partition) { return is_key_stored && !has_key(*partition); });
 
   PartitionList matches = candidates;
   std::erase_if(matches, [&](const auto* other) { return !may_have_same_rows(other->description, put.partition()); });
@@ -130,7 +120,8 @@ MatchedPut match_append(const CommandInput& input, const proto::PartitionPut& pu
     };
     return match_partition(input, put, *std::ranges::max(matches, {}, rank_match));
   }
-  matches = has_all_rows(candidates, put.partition()) ? candidates : match_files(input, candidates, put.partition());
+  matches = find_merged_partitions(candidates, put.partition(), read_row_set_hash);
+  if (matches.empty()) matches = match_files(input, candidates, put.partition());
   if (matches.empty()) return addition;
   for (const PartitionState* partition : matches) {
     if (!input.is_held(*partition)) throw make_other_order_error(input, *partition);
@@ -146,6 +137,31 @@ bool CommandInput::is_held_only_elsewhere(const PartitionState& partition) const
   });
 }
 
+PartitionList list_append_peers(const SiteState& site, std::string_view target) {
+  PartitionList peers = target.empty() ? site.list_current_partitions() : site.list_current_appends(target);
+  if (const PartitionState* parent = site.find_current_partition(target)) peers.insert(peers.begin(), parent);
+  std::erase_if(peers, [](const PartitionState* partition) { return partition->description.row_count() == 0; });
+  return peers;
+}
+
+PartitionList find_merged_partitions(const PartitionList& partitions, const proto::CatalogPartition& put,
+                                     RowSum (*compute_sum)(const proto::CatalogPartition&)) {
+  const RowSum expected = compute_sum(put);
+  if (expected == RowSum{}) return {};
+  // Maps the sum of the partitions before an element to that element.
+  std::map<RowSum, PartitionList::const_iterator> starts;
+  RowSum total{};
+  for (auto last = partitions.begin(); last != partitions.end(); ++last) {
+    starts.emplace(total, last);
+    const RowSum sum = compute_sum((*last)->description);
+    if (sum == RowSum{}) starts.clear();
+    total = {total[0] + sum[0], total[1] + sum[1]};
+    const auto start = starts.find({total[0] - expected[0], total[1] - expected[1]});
+    if (start != starts.end()) return {start->second, std::next(last)};
+  }
+  return {};
+}
+
 bool has_unpurged_rows(const SiteState& site, const MatchedPut& put) {
   const auto name = site.names.find(put.name);
   return name != site.names.end() && std::ranges::any_of(name->second.partitions, [&](PartitionNumber number) {
@@ -158,10 +174,10 @@ std::string get_next_append_name(const SiteState& site, std::string_view target)
   std::uint64_t last_number = 0;
   for (const std::string_view name : site.list_append_names(target)) {
     std::uint64_t number = 0;
-    std::from_chars(name.data() + target.size() + 1, name.data() + name.size(), number);
+    std::from_chars(name.data() + name.rfind(kUnnamedPrefix) + 1, name.data() + name.size(), number);
     last_number = std::max(last_number, number);
   }
-  return fmt::format("{}{}{:08}", target, kUnnamedPrefix, last_number + 1);
+  return make_append_name(target, last_number + 1);
 }
 
 std::vector<MatchedPut> match_puts(const CommandInput& input) {

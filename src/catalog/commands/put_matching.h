@@ -1,6 +1,8 @@
 // Compares the partitions of an ingest with the site's current ones.
 #pragma once
 
+#include <algorithm>
+#include <array>
 #include <cstdint>
 #include <set>
 #include <string>
@@ -43,6 +45,11 @@ struct CommandInput {
   std::uint64_t key_checksum = 0;
 
   [[nodiscard]] bool is_drop() const { return !command.drops().empty() || !command.drop_before().empty(); }
+  // Whether the command says that its partitions shall have no rows, which includes those of their appends.
+  [[nodiscard]] bool empties_partitions() const {
+    return command.allows_empty_replacement() && !command.is_adoption() &&
+           std::ranges::all_of(command.puts(), [](const auto& put) { return put.partition().row_count() == 0; });
+  }
   [[nodiscard]] bool has_used_key() const { return site.key_checksums.contains(key_checksum); }
   [[nodiscard]] bool has_new_key() const { return key_checksum != 0 && !has_used_key(); }
   [[nodiscard]] bool is_held(const PartitionState& partition) const {
@@ -55,6 +62,18 @@ struct CommandInput {
 // Returns one element per put. Throws kConflict if the holder can neither copy nor replace rows that the site has, or
 // if the site has only some of an append's files.
 [[nodiscard]] std::vector<MatchedPut> match_puts(const CommandInput& input);
+
+// Returns the current partitions with rows among which an append to `target` must not repeat any: that partition and
+// then its appends, or all of them if `target` is empty.
+[[nodiscard]] std::vector<const PartitionState*> list_append_peers(const SiteState& site, std::string_view target);
+
+// A checksum of rows in any order, which is additive across partitions. Zero if it is unknown.
+using RowSum = std::array<std::uint64_t, 2>;
+// Returns consecutive elements of `partitions` that together have the rows of `put` and no others, or none. So a
+// compaction of earlier appends is recognized.
+[[nodiscard]] std::vector<const PartitionState*> find_merged_partitions(
+    const std::vector<const PartitionState*>& partitions, const proto::CatalogPartition& put,
+    RowSum (*compute_sum)(const proto::CatalogPartition&));
 
 // Whether the put's name has had its rows in a partition that no purge has covered.
 [[nodiscard]] bool has_unpurged_rows(const SiteState& site, const MatchedPut& put);

@@ -15,6 +15,14 @@ const NameState& get_name_state(const SiteState& site, std::string_view name) {
   return entry == site.names.end() ? kUnusedName : entry->second;
 }
 
+// Returns the last version that changed the partition of that name, or one of its appends.
+std::uint64_t get_change_version(const SiteState& site, std::string_view name) {
+  std::uint64_t version = std::max(get_name_state(site, name).change_version, site.touch_all_version);
+  for (const std::string_view append_name : site.list_append_names(name))
+    version = std::max(version, get_name_state(site, append_name).change_version);
+  return version;
+}
+
 std::string describe_operation(const CommandInput& input) {
   return fmt::format("cannot {} dataset={:?} at site={}", input.is_drop() ? "drop from" : "ingest into",
                      input.context.dataset, input.context.site);
@@ -101,9 +109,9 @@ std::set<std::string_view> list_changed_names(const CommandDifference& differenc
   return names;
 }
 
-// Whether a purge after `known_version` covered the put's name, and did not keep the put's rows under it.
+// Whether a purge after `known_version` covered the put's name or parent, and did not keep the put's rows under it.
 bool has_purged_name(const SiteState& site, const MatchedPut& put, std::uint64_t known_version) {
-  const NameState& name = get_name_state(site, put.name);
+  const NameState& name = get_name_state(site, get_parent_partition(put.name));
   return name.purge_version > known_version && std::ranges::none_of(name.partitions, [&](PartitionNumber number) {
            const PartitionState& kept = site.get_partition(number);
            return is_in_version(kept, name.purge_version) && has_same_rows(kept.description, put.put->partition());
@@ -209,6 +217,15 @@ void check_not_late(const CommandInput& input, const CommandDifference& differen
                   "{}: the rows for partition={} were ingested before, and have since been replaced or dropped; {}",
                   describe_operation(input), put.name, describe_remedy(input, difference));
     }
+    // Nothing else tells it from a retry of the ingest that gave the partition no rows.
+    if (input.empties_partitions() && !command.is_replacement() && !command.is_purge()) {
+      for (const PartitionState* removed : difference.removed_partitions) {
+        const PartitionState* parent = site.find_current_partition(get_parent_partition(removed->get_name()));
+        if (parent == nullptr || parent == removed || parent->description.row_count() > 0) continue;
+        throw Error(ErrorCode::kConflict, "{}: partition={} was ingested without rows before, and has late rows; {}",
+                    describe_operation(input), parent->get_name(), describe_remedy(input, difference));
+      }
+    }
     if (difference.renames_columns &&
         site.column_name_checksums.contains(compute_column_name_checksum(difference.schema))) {
       throw Error(ErrorCode::kConflict, "{}: the input has column names that have since been replaced; {}",
@@ -226,7 +243,7 @@ void check_not_late(const CommandInput& input, const CommandDifference& differen
                   "partitions`, and repeat the command",
                   describe_operation(input), name);
     }
-    const std::uint64_t change_version = std::max(get_name_state(site, name).change_version, site.touch_all_version);
+    const std::uint64_t change_version = get_change_version(site, name);
     if (command.has_if_version() && change_version > command.if_version()) {
       throw Error(ErrorCode::kConflict,
                   "{}: version={} covered partition={} after --if-version {}; nothing was changed. The site has "

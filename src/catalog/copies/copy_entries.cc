@@ -21,15 +21,19 @@ proto::SiteChange& add_holder_change(const SiteState& site, const std::string& h
   return change;
 }
 
-proto::ObjectBinding make_binding(const PartitionState& partition, const proto::ObjectCopy& copy) {
+bool is_copy_of(const PartitionState& partition, const proto::ObjectCopy& copy) {
   const proto::CatalogPartition& expected = partition.description;
   // The digest of an imported partition covers the rows' float32 roundings.
   const std::string& digest =
       expected.row_set_hash().empty() ? copy.partition().float32_digest() : copy.partition().digest();
+  return copy.partition().name() == expected.name() && digest == expected.digest();
+}
+
+proto::ObjectBinding make_binding(const PartitionState& partition, const proto::ObjectCopy& copy) {
   const auto source = std::ranges::find(partition.copies, copy.source_object_id(), &PartitionCopy::object_id);
-  if (source == partition.copies.end() || copy.partition().name() != expected.name() || digest != expected.digest()) {
+  if (source == partition.copies.end() || !is_copy_of(partition, copy)) {
     throw Error(ErrorCode::kDataLoss, "source_object_id={:016x} has another name or digest than partition={}",
-                copy.source_object_id(), expected.name());
+                copy.source_object_id(), partition.get_name());
   }
   proto::ObjectBinding binding;
   binding.set_object_id(copy.object_id());
@@ -105,6 +109,26 @@ proto::CatalogEntry plan_copy_binding(const CatalogState& state, const RequestCo
       throw Error(ErrorCode::kConflict, "object_id={:016x} was aborted during its transfer", copy.object_id());
     }
     *change.add_objects() = make_binding(partition, copy);
+  }
+  return change.objects().empty() ? proto::CatalogEntry() : entry;
+}
+
+proto::CatalogEntry plan_transfer_recovery(const CatalogState& state, const RequestContext& context,
+                                           const proto::CatalogRequest& request) {
+  if (!request.listing().is_accepted()) return {};
+  const SiteState& site = get_request_site(state, context);
+  proto::CatalogEntry entry;
+  proto::SiteChange& change = add_holder_change(site, context.holder, entry);
+  for (const proto::ObjectCopy& copy : request.transferred_objects()) {
+    // The log may have lost the partition too, and may have given its number to another.
+    const PartitionNumber number = copy.partition_number();
+    if (number == 0 || number > site.partitions.size() || site.objects.contains(copy.object_id())) continue;
+    const PartitionState& partition = site.get_partition(number);
+    if (partition.is_current() || !is_copy_of(partition, copy)) continue;
+    proto::ObjectBinding& binding = *change.add_objects();
+    binding.set_object_id(copy.object_id());
+    binding.set_partition_number(number);
+    binding.set_is_registered(false);
   }
   return change.objects().empty() ? proto::CatalogEntry() : entry;
 }

@@ -28,4 +28,8 @@ namespace coreset {
 [[nodiscard]] proto::CatalogEntry plan_copy_binding(const CatalogState& state, const RequestContext& context,
                                                     const proto::CatalogRequest& request);
 
+// Binds the transferred_objects of removed partitions, whose transfers the log has lost. An adoption would return them.
+[[nodiscard]] proto::CatalogEntry plan_transfer_recovery(const CatalogState& state, const RequestContext& context,
+                                                         const proto::CatalogRequest& request);
+
 }  // namespace coreset

@@ -11,17 +11,13 @@
 
 namespace coreset {
 
-inline bool is_unnamed_partition(std::string_view name) { return name.starts_with(kUnnamedPrefix); }
-
 // Returns the partition to which an append of this name belongs, or the empty string for an unnamed one.
 inline std::string_view get_append_target(std::string_view name) {
   return is_unnamed_partition(name) ? std::string_view() : get_parent_partition(name);
 }
 
 // False for appends, which go with their partition, and for the null partition.
-inline bool has_ordered_name(std::string_view name) {
-  return !is_unnamed_partition(name) && !has_parent_partition(name) && name != kNullPartitionName;
-}
+inline bool has_ordered_name(std::string_view name) { return !is_append_name(name) && name != kNullPartitionName; }
 
 // Whether a drop with --before `bound` covers the name: those that a job with that first_partition leaves out.
 inline bool is_dropped_before(std::string_view name, std::string_view bound) {

@@ -36,11 +36,19 @@ const PartitionState* SiteState::find_current_partition(std::string_view partiti
 
 std::vector<std::string_view> SiteState::list_append_names(std::string_view target) const {
   std::vector<std::string_view> append_names;
-  const std::string prefix = std::string(target) + kUnnamedPrefix;
+  const std::string prefix = make_append_prefix(target);
   for (auto entry = names.lower_bound(prefix); entry != names.end() && entry->first.starts_with(prefix); ++entry) {
     if (get_append_target(entry->first) == target) append_names.emplace_back(entry->first);
   }
   return append_names;
+}
+
+std::vector<const PartitionState*> SiteState::list_current_appends(std::string_view target) const {
+  std::vector<const PartitionState*> appends;
+  for (const std::string_view append_name : list_append_names(target)) {
+    if (const PartitionState* append = find_current_partition(append_name)) appends.push_back(append);
+  }
+  return appends;
 }
 
 std::vector<const PartitionState*> SiteState::list_current_partitions() const {

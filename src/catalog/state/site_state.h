@@ -152,6 +152,7 @@ struct SiteState {
   }
   // Returns the names that appends to `target`, or unnamed ones if that is empty, have had, in ascending order.
   [[nodiscard]] std::vector<std::string_view> list_append_names(std::string_view target) const;
+  [[nodiscard]] std::vector<const PartitionState*> list_current_appends(std::string_view target) const;
   // All three are in ascending byte order of name, which is the order of a job's rows.
   [[nodiscard]] std::vector<const PartitionState*> list_current_partitions() const;
   [[nodiscard]] std::vector<const PartitionState*> list_version_partitions(std::uint64_t version_number) const;

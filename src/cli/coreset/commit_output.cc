@@ -6,7 +6,7 @@
 #include <set>
 #include <vector>
 
-#include "base/partition_digest.h"
+#include "base/partition_order.h"
 #include "cli/coreset/client_options.h"
 
 namespace coreset {
@@ -26,7 +26,7 @@ std::vector<std::string> list_dropped_names(const proto::CommandOutcome& outcome
 
 // Omits unnamed partitions.
 void print_partitions(std::string_view action, std::vector<std::string> names) {
-  std::erase_if(names, [](const std::string& name) { return name.starts_with(kUnnamedPrefix); });
+  std::erase_if(names, is_unnamed_partition);
   if (!names.empty()) fmt::print("{} partitions: {}\n", action, fmt::join(names, " "));
 }
 

@@ -20,9 +20,7 @@ bool has_bounds(const proto::JobParameters& parameters) {
 }
 
 // Appends are numbered at each site, and only some sites have null values, so neither name is compared.
-bool is_named(std::string_view name) {
-  return !name.starts_with(kUnnamedPrefix) && !has_parent_partition(name) && name != kNullPartitionName;
-}
+bool is_named(std::string_view name) { return !is_append_name(name) && name != kNullPartitionName; }
 
 auto view_current_names(const SiteState& site) {
   return site.names | std::views::filter([](const auto& entry) { return entry.second.current != 0; }) |

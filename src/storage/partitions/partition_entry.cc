@@ -7,6 +7,7 @@
 #include "base/bytes.h"
 #include "base/hash.h"
 #include "base/object_uri.h"
+#include "base/partition_order.h"
 #include "storage/partitions/source_file.h"
 
 namespace coreset {
@@ -24,7 +25,7 @@ std::string format_digest(std::string_view digest) {
   return fmt::format("{:02x}", fmt::join(std::as_bytes(std::span(digest)), ""));
 }
 
-std::string make_unnamed_partition_name(std::uint64_t number) { return fmt::format("{}{:08}", kUnnamedPrefix, number); }
+std::string make_unnamed_partition_name(std::uint64_t number) { return make_append_name({}, number); }
 
 std::string compute_partition_digest(const proto::PartitionLayout& layout) {
   std::string bytes;

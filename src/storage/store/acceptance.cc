@@ -4,13 +4,12 @@
 #include <tuple>
 
 #include "base/error.h"
+#include "base/partition_order.h"
 #include "storage/partitions/new_object.h"
 #include "storage/partitions/snapshot.h"
 
 namespace coreset {
 namespace {
-
-bool is_append(const std::string& partition) { return partition.starts_with(kUnnamedPrefix); }
 
 ObjectDecision get_decision(const AcceptanceRequest& request, const UnlistedObject& object) {
   if (request.adopted_object_ids.contains(object.object_id)) return ObjectDecision::kAdopt;
@@ -60,7 +59,7 @@ void validate_decisions(const AcceptanceRequest& request, const std::vector<Unli
   for (const UnlistedObject& object : objects) {
     if (object.decision != ObjectDecision::kAdopt) continue;
     check_argument(object.is_intact, "object={:016x} is incomplete, and cannot be adopted", object.object_id);
-    check_argument(is_append(object.partition) || names.insert(object.partition).second,
+    check_argument(is_append_name(object.partition) || names.insert(object.partition).second,
                    "partition={} has several objects; adopt one, and discard the others", object.partition);
   }
 }
@@ -69,19 +68,19 @@ void validate_decisions(const AcceptanceRequest& request, const std::vector<Unli
 proto::CommandOutcome adopt_object(LockedDataset& dataset, proto::ObjectHeader header, const proto::CatalogReply& base,
                                    std::optional<std::uint64_t> if_version, std::set<std::uint64_t>& withheld_ids) {
   const StoreContext& context = dataset.get_context();
-  const bool has_name = !is_append(header.entry().name());
+  const bool has_name = !is_append_name(header.entry().name());
   // Without a key, an append that was ingested again meanwhile is a copy.
   proto::Command command =
       make_command(context.runtime, base.position().index(),
                    has_name ? fmt::format("site-accept-{:016x}", header.entry().file_id()) : "", if_version);
   command.set_is_append(!has_name);
+  command.set_is_adoption(true);
   command.set_allows_empty_replacement(true);
   if (header.entry().row_count() > 0) *command.mutable_schema() = header.schema();
   proto::PartitionPut& put = *command.add_puts();
   put.set_is_registered(std::ranges::any_of(header.entry().layout().extents(), &proto::Extent::has_registered));
   put.set_has_origin(!header.entry().layout().origin().empty());
-  // A wrong name would abort the object, which may have the only copy of its rows.
-  for (std::string name = has_name ? header.entry().name() : base.next_append_name();;) {
+  for (std::string name = header.entry().name();;) {
     if (name != header.entry().name()) header = rename_object(context, std::move(header), name);
     withheld_ids.erase(header.entry().file_id());
     dataset.accept_divergence(withheld_ids);
@@ -116,8 +115,8 @@ AcceptanceReport run_acceptance(const AcceptanceRequest& request, LockedDataset&
     if (object.decision != ObjectDecision::kAdopt) continue;
     verify_object(dataset.get_context(), *adopted.emplace_back(dataset.find_header(object.object_id)));
   }
-  // Only a holder of all partitions can append.
-  std::ranges::stable_partition(adopted, [](const auto* header) { return !is_append(header->entry().name()); });
+  // An append needs its parent, and an unnamed one a holder of all partitions.
+  std::ranges::stable_partition(adopted, [](const auto* header) { return !is_append_name(header->entry().name()); });
   for (const proto::ObjectHeader* header : adopted) {
     report.outcome.MergeFrom(adopt_object(dataset, *header, reply, request.if_version, withheld_ids));
     reply = dataset.get_reply();

@@ -141,8 +141,8 @@ class Ingest {
     const proto::CatalogReply& reply = dataset_.get_reply();
     if (target.empty() && held_.size() >= reply.version().partition_count()) return reply.next_append_name();
     std::uint64_t last_number = 0;
-    for (std::string_view name : std::views::keys(held_)) consume_number(name, target + kUnnamedPrefix, last_number);
-    return target + make_unnamed_partition_name(last_number + 1);
+    for (std::string_view name : std::views::keys(held_)) consume_number(name, make_append_prefix(target), last_number);
+    return make_append_name(target, last_number + 1);
   }
 
   [[nodiscard]] bool is_reported_damaged(const proto::ObjectHeader& header) const {
@@ -315,8 +315,9 @@ class Ingest {
     const std::string& name = task.input->name;
     std::string conflict = describe_directory_conflict(context_, *task.input, task.staged.entry,
                                                        task.stored != nullptr ? &task.stored->entry() : nullptr);
-    for (auto held = held_.upper_bound(name); conflict.empty() && held != held_.end() && held->first.starts_with(name);
-         ++held) {
+    const std::string prefix = make_append_prefix(name);
+    for (auto held = held_.upper_bound(prefix);
+         conflict.empty() && held != held_.end() && held->first.starts_with(prefix); ++held) {
       if (get_parent_partition(held->first) != name) continue;
       conflict = describe_directory_conflict(context_, *task.input, task.staged.entry, &held->second->entry());
     }
@@ -406,9 +407,6 @@ void validate_ingest_request(const IngestRequest& request) {
     check_argument(!partition.name.empty() && !partition.name.starts_with(kUnnamedPrefix),
                    "partition={:?}, expected a name that does not start with {:?}, which marks unnamed ingests",
                    partition.name, kUnnamedPrefix);
-    check_argument(!has_parent_partition(partition.name),
-                   "partition={:?}, expected a name that does not end with +0 and seven digits, which marks appends",
-                   partition.name);
     check_argument(names.insert(partition.name).second, "partition={} is named twice", partition.name);
   }
 }

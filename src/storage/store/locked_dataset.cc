@@ -10,6 +10,7 @@
 #include "base/bytes.h"
 #include "base/error.h"
 #include "storage/partitions/object_files.h"
+#include "storage/partitions/partition_entry.h"
 
 namespace coreset {
 namespace {
@@ -232,6 +233,14 @@ proto::CatalogReply LockedDataset::classify_objects() {
   request.mutable_listing()->set_is_locked(false);
   request.mutable_listing()->set_is_accepted(true);
   request.mutable_listing()->clear_watermark();
+  for (const std::uint64_t object_id : request.listing().object_ids()) {
+    const proto::ObjectHeader* header = find_header(object_id);
+    if (header == nullptr || header->transferred_partition_number() == 0) continue;
+    proto::ObjectCopy& copy = *request.add_transferred_objects();
+    copy.set_object_id(object_id);
+    copy.set_partition_number(header->transferred_partition_number());
+    *copy.mutable_partition() = describe_partition(header->entry());
+  }
   return catalog_.send_request(request);
 }
 

@@ -185,6 +185,7 @@ void ObjectReceiver::write_chunk(const proto::CopyChunk& chunk) {
   check_argument(
       index < request_.copies_size() && header.entry().file_id() == request_.copies(index).source_object_id(),
       "source_object_id={:016x} is not the order's next object", header.entry().file_id());
+  header.set_transferred_partition_number(request_.copies(index).partition_number());
   const std::uint64_t object_id = *unsent_object_ids_.insert(context_.runtime.generate_identifier()).first;
   writer_ = std::make_unique<ObjectWriter>(context_.directory, std::move(header), object_id);
   // The node's own ingests need space too.

@@ -79,7 +79,7 @@ class Batch:
 
 def parse_partition(site: str, partition: Json) -> tuple[str, int]:
     """Returns the partition key and the serial number of a record in a listing or a report."""
-    day = int(partition["name"].removeprefix("day-").partition("+")[0])
+    day = int(partition["name"].removeprefix("+").removeprefix("day-").partition("+")[0])
     return make_partition_key(site, day), partition["row_count"] - BASE_ROW_COUNT
 
 
