@@ -429,26 +429,39 @@ class Client:
             "copy_mib_per_second": copy_mib_per_second,
             "dead_node_seconds": dead_node_seconds,
         }
-        return cast(Copies, self._request_json("PUT", f"/v1/datasets/{quote(dataset, safe='')}/copies", body))
+        return cast(Copies, self._send_command("PUT", f"/v1/datasets/{quote(dataset, safe='')}/copies", **body))
 
     def get_copies(self, dataset: str = "default") -> Copies:
         """Returns the settings, and the sites that lack copies."""
         return cast(Copies, self._request_json("GET", f"/v1/datasets/{quote(dataset, safe='')}/copies"))
 
-    def delete_dataset(self, dataset: str, *, delete_jobs: bool = False) -> DatasetDeletion:
-        """Erases all rows and labels of `dataset`. Without `delete_jobs`, its jobs keep their samples of the rows."""
-        target = f"/v1/datasets/{quote(dataset, safe='')}/delete"
-        return cast(DatasetDeletion, self._request_json("POST", target, {"delete_jobs": delete_jobs}))
+    def delete_dataset(self, dataset: str, *, delete_jobs: bool = False, key: str | None = None) -> DatasetDeletion:
+        """Erases all rows and labels of `dataset`. Without `delete_jobs`, its jobs keep their samples of the rows.
 
-    def retire_site(self, site: str, *, dataset: str | None = None, purge: bool = False) -> list[str]:
-        """Removes `site` from `dataset`, or from every dataset. Returns the jobs that may hold its purged rows."""
+        To delete a dataset that was deleted before and has been used since, pass a new `key`.
+        """
+        target = f"/v1/datasets/{quote(dataset, safe='')}/delete"
+        return cast(DatasetDeletion, self._send_command("POST", target, delete_jobs=delete_jobs, key=key))
+
+    def retire_site(
+        self, site: str, *, dataset: str | None = None, purge: bool = False, key: str | None = None
+    ) -> list[str]:
+        """Removes `site` from `dataset`, or from every dataset. Returns the jobs that may hold its purged rows.
+
+        To retire a site that has returned and ingested since an earlier retirement, pass a new `key`.
+        """
         target = f"/v1/sites/{quote(site, safe='')}/retire"
-        response = self._request_json("POST", target, {"dataset": dataset, "purge": purge})
+        response = self._send_command("POST", target, dataset=dataset, purge=purge, key=key)
         return cast(list[str], response["affected_job_ids"])
 
-    def return_site(self, site: str, *, dataset: str | None = None) -> None:
+    def return_site(self, site: str, *, dataset: str | None = None, key: str | None = None) -> None:
         """Undoes the retirement of `site`, which then has no rows."""
-        self._request_json("POST", f"/v1/sites/{quote(site, safe='')}/retire", {"dataset": dataset, "undo": True})
+        self._send_command("POST", f"/v1/sites/{quote(site, safe='')}/retire", dataset=dataset, undo=True, key=key)
+
+    def _send_command(self, method: str, target: str, **members: Any) -> Any:
+        """Adds an ID and a base, so that neither a retry nor a delayed request can undo a later command."""
+        base_index = self._request_json("GET", "/v1/datasets")["log_index"]
+        return self._request_json(method, target, {**members, "command_id": uuid.uuid4().hex, "base_index": base_index})
 
     def _discard_job(self, job_id: str) -> None:
         with suppress(ConflictError, NotFoundError):  # A job that has ended or was deleted cannot be cancelled.

@@ -141,7 +141,7 @@ proto::CatalogEntry plan_dataset_deletion(const CatalogState& state, const std::
     return entry;
   for (const auto& [name, site] : catalog.sites) {
     proto::SiteChange& change = *entry.add_site_changes() =
-        make_retirement_entry(dataset, name, false, site.version + 1, unix_ms).site_changes(0);
+        make_retirement_entry(dataset, name, site.is_retired, site.version + 1, unix_ms).site_changes(0);
     change.set_is_deletion(true);
     remove_all_partitions(site, true, change);
   }

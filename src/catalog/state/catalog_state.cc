@@ -26,6 +26,9 @@ void CatalogState::apply_entry(std::uint64_t index, const proto::CatalogEntry& e
     if (!change.command().operation_id().empty()) operations_.apply_command(site, change.command());
   }
   for (const proto::DatasetChange& change : entry.dataset_changes()) apply_dataset_change(change);
+  for (const proto::DatasetCommand& command : entry.dataset_commands()) {
+    datasets_[command.dataset()].commands.emplace(index, command);
+  }
   for (const proto::JobChange& change : entry.job_changes()) apply_job_change(change);
   for (const proto::OperationChange& change : entry.operation_changes()) operations_.apply_change(index, change);
 }

@@ -18,6 +18,7 @@ struct CatalogCommandOptions {
   std::string site;
   bool should_purge = false;
   bool should_undo = false;
+  std::string key;
 };
 
 std::shared_ptr<CatalogCommandOptions> define_command(CLI::App& command, const std::string& description,
@@ -36,9 +37,7 @@ void print_site_table(const Json& sites) {
     for (const Json& partition : site.at("partitions")) all_names.emplace(partition.at("name"));
   }
   // Appends are numbered at each site, and only some sites have null values.
-  std::erase_if(all_names, [](const std::string& name) {
-    return name.starts_with('+') || has_parent_partition(name) || name == kNullPartitionName;
-  });
+  std::erase_if(all_names, [](const std::string& name) { return is_append_name(name) || name == kNullPartitionName; });
   constexpr std::string_view kRow = "{:<24}  {:>7}  {:>13}  {:>10}  {:<16}  {:<16}  {}\n";
   fmt::print(kRow, "SITE", "VERSION", "ROWS", "PARTITIONS", "FIRST", "LAST", "MISSING");
   for (const Json& site : sites) {
@@ -87,12 +86,18 @@ void print_pending_purges(const Json& purges) {
   }
 }
 
+// Includes the deleted datasets whose rows a node still has.
+std::set<std::string> fetch_dataset_names(ApiClient& client) {
+  const Json listing = client.send_request("GET", "/v1/datasets");
+  auto names = listing.at("datasets").get<std::set<std::string>>();
+  names.merge(listing.at("erasing_datasets").get<std::set<std::string>>());
+  return names;
+}
+
 void list_partitions(const CatalogCommandOptions& options) {
   ApiClient client = options.client.create_client();
-  const Json names = options.dataset.empty() ? client.send_request("GET", "/v1/datasets").at("datasets")
-                                             : Json::array({options.dataset});
   Json datasets = Json::array();
-  for (const std::string& name : names.get<std::vector<std::string>>()) {
+  for (const std::string& name : options.dataset.empty() ? fetch_dataset_names(client) : std::set{options.dataset}) {
     const std::string target = "/v1/datasets/" + encode_url_component(name);
     Json listing = client.send_request("GET", target + "/partitions");
     for (const char* member : {"sites", "pending_purges"}) {
@@ -115,11 +120,13 @@ void list_partitions(const CatalogCommandOptions& options) {
 }
 
 void retire_site(const CatalogCommandOptions& options) {
-  const Json response = options.client.create_client().send_request(
-      "POST", fmt::format("/v1/sites/{}/retire", encode_url_component(options.site)),
-      {{"dataset", options.dataset.empty() ? Json() : Json(options.dataset)},
-       {"purge", options.should_purge},
-       {"undo", options.should_undo}});
+  ApiClient client = options.client.create_client();
+  const Json response =
+      send_dataset_command(client, "POST", fmt::format("/v1/sites/{}/retire", encode_url_component(options.site)),
+                           {{"dataset", options.dataset.empty() ? Json() : Json(options.dataset)},
+                            {"purge", options.should_purge},
+                            {"undo", options.should_undo}},
+                           options.key);
   if (options.client.is_json) {
     fmt::print("{}\n", format_json(response, 2));
     return;
@@ -148,6 +155,7 @@ const CommandRegistration kRetire("site-retire", [](CLI::App& command) {
   command.add_flag("--purge", options->should_purge, "Also erase its rows, and list the jobs that may hold samples");
   command.add_flag("--undo", options->should_undo, "Let a retired site ingest again; it starts without rows")
       ->excludes("--purge");
+  add_command_key_option(command, options->key);
 });
 
 }  // namespace

@@ -117,6 +117,19 @@ CLI::Validator make_decimal_validator() {
           ""};
 }
 
+void add_command_key_option(CLI::App& command, std::string& key) {
+  command.add_option("--key", key, "Identifies the command; a new one repeats an earlier command deliberately")
+      ->check(make_name_validator("key"));
+}
+
+Json send_dataset_command(ApiClient& client, const std::string& method, const std::string& target, Json body,
+                          const std::string& key) {
+  body["command_id"] = generate_idempotency_key();
+  body["base_index"] = client.send_request("GET", "/v1/datasets").at("log_index");
+  if (!key.empty()) body["key"] = key;
+  return client.send_request(method, target, body);
+}
+
 std::string generate_idempotency_key() {
   Runtime& runtime = get_system_runtime();
   return fmt::format("{:016x}{:016x}", runtime.generate_identifier(), runtime.generate_identifier());

@@ -66,4 +66,11 @@ void add_data_options(CLI::App& command, JobOptions& options);
 // Returns a new key, so that the client's own retries cannot submit a job twice.
 [[nodiscard]] std::string generate_idempotency_key();
 
+// Adds --key, for send_dataset_command.
+void add_command_key_option(CLI::App& command, std::string& key);
+// Sends a deletion, a retirement or a change of settings with an ID and a base, so that neither its retries nor a
+// delayed request can undo a later command. `key` may be empty.
+[[nodiscard]] Json send_dataset_command(ApiClient& client, const std::string& method, const std::string& target,
+                                        Json body, const std::string& key = {});
+
 }  // namespace coreset

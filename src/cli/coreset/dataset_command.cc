@@ -1,4 +1,6 @@
 // The commands that apply to a whole dataset.
+#include <fmt/ranges.h>
+
 #include <algorithm>
 #include <memory>
 #include <optional>
@@ -23,6 +25,7 @@ struct DatasetOptions {
   std::optional<std::uint32_t> dead_node_seconds;
   std::optional<std::uint32_t> wait_seconds;
   bool should_delete_jobs = false;
+  std::string key;
 
   [[nodiscard]] std::string get_target() const { return "/v1/datasets/" + encode_url_component(dataset); }
 };
@@ -72,23 +75,24 @@ void set_dataset(const DatasetOptions& options) {
   if (options.copy_mib_per_second) body["copy_mib_per_second"] = *options.copy_mib_per_second;
   if (options.dead_node_seconds) body["dead_node_seconds"] = *options.dead_node_seconds;
   ApiClient client = options.client.create_client();
-  report_copies(options, client, client.send_request("PUT", options.get_target() + "/copies", body));
+  report_copies(options, client, send_dataset_command(client, "PUT", options.get_target() + "/copies", body));
 }
 
 void delete_dataset(const DatasetOptions& options) {
-  const Json deletion = options.client.create_client().send_request("POST", options.get_target() + "/delete",
-                                                                    {{"delete_jobs", options.should_delete_jobs}});
+  ApiClient client = options.client.create_client();
+  const Json deletion = send_dataset_command(client, "POST", options.get_target() + "/delete",
+                                             {{"delete_jobs", options.should_delete_jobs}}, options.key);
   if (options.client.is_json) {
     fmt::print("{}\n", format_json(deletion, 2));
     return;
   }
   fmt::print("deleted dataset {} and {} jobs\n", options.dataset, deletion.at("deleted_job_ids").size());
   if (const Json& job_ids = deletion.at("remaining_job_ids"); !job_ids.empty()) {
-    fmt::print("{} jobs remain, and may hold samples of its rows; repeat with --delete-jobs to delete them\n",
-               job_ids.size());
+    fmt::print("these jobs remain, and may hold samples of its rows; `coreset delete` deletes them: {}\n",
+               fmt::join(job_ids.get<std::vector<std::string>>(), " "));
   }
   if (const Json& holders = deletion.at("pending_holders"); !holders.empty()) {
-    fmt::print("{} nodes are still erasing its rows; `coreset partitions --dataset` lists them\n", holders.size());
+    fmt::print("{} nodes are still erasing its rows; `coreset partitions` lists them\n", holders.size());
   }
 }
 
@@ -119,6 +123,7 @@ const CommandRegistration kDataset("dataset", [](CLI::App& command) {
   deletion.get_option("--dataset")->required()->default_str("");
   deletion.add_flag("--delete-jobs", options->should_delete_jobs,
                     "Also delete its jobs, which hold samples of the rows");
+  add_command_key_option(deletion, options->key);
   for (CLI::App* action : {&show, &set}) {
     action->add_option("--wait-seconds", options->wait_seconds,
                        "Wait until no copy is missing, and fail after this long");

@@ -32,7 +32,8 @@ const RegionConfig* locate_site_by_holders(const SiteState& site, const SiteRegi
 }  // namespace
 
 bool has_version(const DatasetCatalog& catalog) {
-  return std::ranges::any_of(catalog.sites, [](const auto& entry) { return has_version(entry.second); });
+  // A retirement outlives the dataset's deletion.
+  return std::ranges::any_of(catalog.sites, [](const auto& entry) { return entry.second.has_commit(); });
 }
 
 const SiteState* find_site(const DatasetCatalog& catalog, std::string_view name) {

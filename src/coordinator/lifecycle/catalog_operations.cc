@@ -9,6 +9,7 @@
 #include "catalog/commands/catalog_plans.h"
 #include "catalog/state/catalog_queries.h"
 #include "coordinator/admission/site_location.h"
+#include "coordinator/lifecycle/job_dependents.h"
 #include "coordinator/lifecycle/job_pinning.h"
 
 namespace coreset {
@@ -99,6 +100,20 @@ std::vector<JobSummary> list_dataset_jobs(JobLifecycle& lifecycle, const std::st
   return jobs;
 }
 
+// See DatasetDeletion.
+std::vector<std::string> list_remaining_jobs(const JobIndex& index, const std::string& dataset) {
+  std::set<std::string> dependent_ids;
+  for (const auto& [job_id, dependents] : find_dependents_of_deleted_jobs(index)) {
+    if (index.find_job(job_id)->dataset == dataset) dependent_ids.insert_range(dependents.job_ids);
+  }
+  std::vector<std::string> job_ids;
+  for (const JobSummary* job : index.list_jobs()) {
+    if (job->is_deleted || (job->dataset != dataset && !dependent_ids.contains(job->job_id))) continue;
+    job_ids.push_back(job->job_id);
+  }
+  return job_ids;
+}
+
 }  // namespace
 
 CatalogOperations::CatalogOperations(const ClusterConfig& config, CatalogLeader& catalog, JobStore& store,
@@ -158,41 +173,68 @@ proto::CatalogReply CatalogOperations::handle_request(const std::string& dataset
   return reply;
 }
 
-std::vector<std::string> CatalogOperations::retire_site(const std::string& dataset, const std::string& site,
-                                                        bool should_purge) {
+std::vector<std::string> CatalogOperations::retire_site(const std::vector<std::string>& datasets,
+                                                        const std::string& site, bool should_purge,
+                                                        const CommandIdentity& identity) {
+  const auto kind = should_purge ? proto::DatasetCommand::KIND_RETIRE_AND_PURGE : proto::DatasetCommand::KIND_RETIRE;
   catalog_.commit_entry([&](const CatalogState& state) {
-    return plan_site_retirement(state, dataset, site, should_purge, runtime_.get_unix_time().count());
+    proto::CatalogEntry entry;
+    for (const std::string& dataset : datasets) {
+      entry.MergeFrom(plan_dataset_command(state, make_dataset_command(kind, dataset, site), identity, [&] {
+        return plan_site_retirement(state, dataset, site, should_purge, runtime_.get_unix_time().count());
+      }));
+    }
+    return entry;
   });
-  spdlog::warn("an operator retired site={} from dataset={} (purge={})", site, dataset, should_purge);
-  std::vector<std::string> job_ids = list_affected_jobs(dataset, site);
+  std::vector<std::string> job_ids;
+  for (const std::string& dataset : datasets) {
+    spdlog::warn("an operator retired site={} from dataset={} (purge={})", site, dataset, should_purge);
+    job_ids.append_range(list_affected_jobs(dataset, site));
+  }
   if (should_purge) jobs_.cache_notifier.wait_for_relays();
   return job_ids;
 }
 
-void CatalogOperations::return_site(const std::string& dataset, const std::string& site) {
+void CatalogOperations::return_site(const std::vector<std::string>& datasets, const std::string& site,
+                                    const CommandIdentity& identity) {
   catalog_.commit_entry([&](const CatalogState& state) {
-    return plan_site_return(state, dataset, site, runtime_.get_unix_time().count());
+    proto::CatalogEntry entry;
+    for (const std::string& dataset : datasets) {
+      entry.MergeFrom(plan_dataset_command(
+          state, make_dataset_command(proto::DatasetCommand::KIND_RETURN, dataset, site), identity,
+          [&] { return plan_site_return(state, dataset, site, runtime_.get_unix_time().count()); }));
+    }
+    return entry;
   });
-  spdlog::warn("an operator returned site={} to dataset={}", site, dataset);
+  for (const std::string& dataset : datasets) spdlog::warn("an operator returned site={} to dataset={}", site, dataset);
 }
 
-std::vector<std::string> CatalogOperations::delete_dataset(const std::string& dataset, bool should_delete_jobs) {
-  std::vector<std::string> job_ids;
-  for (const JobSummary& job : list_dataset_jobs(jobs_.lifecycle, dataset)) {
-    if (!is_final_state(job.state)) {
-      throw Error(ErrorCode::kConflict,
-                  "cannot delete dataset={:?}: job_id={} is unfinished; wait for it, or cancel it", dataset,
-                  job.job_id);
-    }
-    job_ids.push_back(job.job_id);
-  }
-  catalog_.commit_entry([&](const CatalogState& state) {
+DatasetDeletion CatalogOperations::delete_dataset(const std::string& dataset, bool should_delete_jobs,
+                                                  const CommandIdentity& identity) {
+  const std::vector<JobSummary> dataset_jobs = list_dataset_jobs(jobs_.lifecycle, dataset);
+  const auto plan_effects = [&](const CatalogState& state) {
     if (!state.get_datasets().contains(dataset))
       throw Error(ErrorCode::kNotFound, "dataset={:?} does not exist", dataset);
-    proto::CatalogEntry entry = plan_dataset_deletion(state, dataset, runtime_.get_unix_time().count());
-    for (const std::string& job_id : job_ids) {
-      entry.MergeFrom(should_delete_jobs ? plan_job_deletion(state, job_id) : plan_job_release(state, job_id));
+    proto::CatalogEntry entry;
+    for (const JobSummary& job : dataset_jobs) {
+      if (!is_final_state(job.state)) {
+        throw Error(ErrorCode::kConflict,
+                    "cannot delete dataset={:?}: job_id={} is unfinished; wait for it, or cancel it", dataset,
+                    job.job_id);
+      }
+      entry.MergeFrom(should_delete_jobs ? plan_job_deletion(state, job.job_id) : plan_job_release(state, job.job_id));
     }
+    entry.MergeFrom(plan_dataset_deletion(state, dataset, runtime_.get_unix_time().count()));
+    return entry;
+  };
+  DatasetDeletion deletion;
+  catalog_.commit_entry([&](const CatalogState& state) {
+    proto::CatalogEntry entry =
+        plan_dataset_command(state, make_dataset_command(proto::DatasetCommand::KIND_DELETE, dataset), identity,
+                             [&] { return plan_effects(state); });
+    const proto::DatasetCommand* earlier = find_dataset_command(state.get_dataset(dataset), identity);
+    deletion.deleted_job_ids.assign_range(
+        (earlier != nullptr ? *earlier : entry.dataset_commands(0)).deleted_job_ids());
     return entry;
   });
   spdlog::warn("an operator deleted dataset={} (delete_jobs={})", dataset, should_delete_jobs);
@@ -202,7 +244,8 @@ std::vector<std::string> CatalogOperations::delete_dataset(const std::string& da
   jobs_.deleter.request_purge();
   jobs_.deleter.purge_deleted_jobs();
   jobs_.cache_notifier.wait_for_relays();
-  return job_ids;
+  deletion.remaining_job_ids = list_remaining_jobs(*jobs_.lifecycle.lock_job_index(), dataset);
+  return deletion;
 }
 
 std::vector<std::string> CatalogOperations::list_affected_jobs(const std::string& dataset, const std::string& site) {

@@ -8,9 +8,16 @@
 
 #include "base/guarded.h"
 #include "catalog/catalog_leader.h"
+#include "catalog/commands/dataset_command_rules.h"
 #include "coordinator/lifecycle/job_services.h"
 
 namespace coreset {
+
+struct DatasetDeletion {
+  std::vector<std::string> deleted_job_ids;
+  // The dataset's stored jobs, and the jobs of any dataset that depend on its deleted ones. Newest first.
+  std::vector<std::string> remaining_job_ids;
+};
 
 // The catalog's operations, with their consequences for the stored jobs. Thread-safe, but starts no thread.
 class CatalogOperations {
@@ -28,12 +35,14 @@ class CatalogOperations {
   // pending_holders.
   proto::CatalogReply handle_request(const std::string& dataset, const std::string& site, const std::string& holder,
                                      const proto::CatalogRequest& request);
+  // The next three commit one entry each, and throw like plan_dataset_command.
   // Returns the stored jobs that may hold samples of the site's purged rows.
-  std::vector<std::string> retire_site(const std::string& dataset, const std::string& site, bool should_purge);
-  void return_site(const std::string& dataset, const std::string& site);
-  // Purges all of the dataset's rows, in one entry with the deletion of its jobs if `should_delete_jobs`. Returns its
-  // stored jobs. Idempotent. Throws kConflict while one of them is unfinished, and kNotFound for an unknown dataset.
-  std::vector<std::string> delete_dataset(const std::string& dataset, bool should_delete_jobs);
+  std::vector<std::string> retire_site(const std::vector<std::string>& datasets, const std::string& site,
+                                       bool should_purge, const CommandIdentity& identity = {});
+  void return_site(const std::vector<std::string>& datasets, const std::string& site, const CommandIdentity& identity);
+  // Purges all of the dataset's rows, and deletes its jobs if `should_delete_jobs`. Throws kConflict while one of them
+  // is unfinished, and kNotFound for an unknown dataset.
+  DatasetDeletion delete_dataset(const std::string& dataset, bool should_delete_jobs, const CommandIdentity& identity);
 
   // Stores the ends and deletions of jobs that the log has.
   void apply_job_changes();

@@ -104,10 +104,10 @@ TEST_F(CatalogOperationsTest, PurgeListsAJobWithADamagedRecordUntilItIsDeleted) 
   const std::string job_id = run_job().specification().job_id();
   execute_statements({"UPDATE jobs SET checksum = 0"});
   restart_coordinator();
-  EXPECT_THAT(operations->retire_site("default", "west/0", false), IsEmpty());
-  EXPECT_THAT(operations->retire_site("default", "west/0", true), ElementsAre(job_id));
+  EXPECT_THAT(operations->retire_site({"default"}, "west/0", false), IsEmpty());
+  EXPECT_THAT(operations->retire_site({"default"}, "west/0", true), ElementsAre(job_id));
   jobs->deleter.delete_job(job_id);
-  EXPECT_THAT(operations->retire_site("default", "west/0", true), IsEmpty());
+  EXPECT_THAT(operations->retire_site({"default"}, "west/0", true), IsEmpty());
 }
 
 TEST_F(CatalogOperationsTest, RestoredStoreRepeatsDeletionsAndListsLostJobs) {
@@ -280,7 +280,7 @@ TEST_F(CatalogOperationsTest, SeriesContinuesAfterARestoreThatLostOnlyACancelled
 }
 
 TEST_F(CatalogOperationsTest, NotifierRepeatsItsCallUntilTheHolderHasConfirmed) {
-  operations->retire_site("default", "west/0", true);
+  operations->retire_site({"default"}, "west/0", true);
   ASSERT_TRUE(needs_synchronization("west/0"));
   cluster.set_reachable("west/0", false);
   std::atomic<int> call_count = 0;

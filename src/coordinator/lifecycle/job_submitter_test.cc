@@ -39,7 +39,7 @@ TEST_F(JobSubmissionTest, RepeatedRequestReturnsItsJobAfterTheSitesHaveChanged) 
   const std::vector<std::string> expected_ids = send_requests();
   config.regions[1].sites.pop_back();
   run_jobs();
-  operations->retire_site("default", "west/1", true);
+  operations->retire_site({"default"}, "west/1", true);
   EXPECT_EQ(send_requests(), expected_ids);
 }
 

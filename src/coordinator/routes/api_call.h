@@ -7,6 +7,7 @@
 
 #include "api/job_json.h"
 #include "api/openapi.h"
+#include "catalog/commands/dataset_command_rules.h"
 #include "coordinator/routes/api.h"
 
 namespace coreset {
@@ -64,6 +65,12 @@ struct Call {
     return record;
   }
 };
+
+inline CommandIdentity parse_command_identity(const JsonRequest& body) {
+  CommandIdentity identity{.command_id = body.get_name("command_id"), .key = body.get_name("key")};
+  if (body.has_member("base_index")) identity.base_index = body.get_uint64("base_index");
+  return identity;
+}
 
 inline HttpResponse make_response(std::string content_type, std::string body, int status = 200) {
   return {.status = status, .headers = {{"content-type", std::move(content_type)}}, .body = std::move(body)};

@@ -72,7 +72,9 @@ HttpResponse set_copies(const Call& call) {
                    "copy_mib_per_second={}, expected {} to {}", settings.mib_per_second(), kMinMibPerSecond,
                    kMaxMibPerSecond);
     check_argument(settings.dead_node_seconds() > 0, "dead_node_seconds=0, expected at least 1");
-    return plan_copy_settings(state, call.get_dataset(), settings);
+    return plan_dataset_command(state, make_dataset_command(proto::DatasetCommand::KIND_SET_COPIES, call.get_dataset()),
+                                parse_command_identity(body),
+                                [&] { return plan_copy_settings(state, call.get_dataset(), settings); });
   });
   return get_copies(call);
 }

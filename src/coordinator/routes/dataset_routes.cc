@@ -99,11 +99,22 @@ const std::string& get_serving_holder(const proto::JobRecord& record, const std:
 }  // namespace
 
 HttpResponse list_datasets(const Call& call) {
-  Json datasets = Json::array();
-  for (const auto state = call.read_catalog(); const auto& [dataset, catalog] : state->get_datasets()) {
-    if (has_version(catalog)) datasets.push_back(dataset);
+  const SiteRegions configured_nodes = locate_nodes(call.context.config);
+  const auto has_pending_purge = [&](const DatasetCatalog& catalog) {
+    return std::ranges::any_of(catalog.sites | std::views::values, [&](const SiteState& site) {
+      return !list_pending_holders(call, site, configured_nodes).empty();
+    });
+  };
+  const auto state = call.read_catalog();
+  Json listing = {{"datasets", Json::array()}, {"erasing_datasets", Json::array()}, {"log_index", state->get_index()}};
+  for (const auto& [dataset, catalog] : state->get_datasets()) {
+    if (has_version(catalog)) {
+      listing["datasets"].push_back(dataset);
+    } else if (has_pending_purge(catalog)) {
+      listing["erasing_datasets"].push_back(dataset);
+    }
   }
-  return make_json_response({{"datasets", datasets}});
+  return make_json_response(listing);
 }
 
 HttpResponse get_dataset(const Call& call) {
@@ -116,9 +127,9 @@ HttpResponse get_dataset(const Call& call) {
 }
 
 HttpResponse delete_dataset(const Call& call) {
-  const bool should_delete_jobs = call.parse_body().get_boolean("delete_jobs");
-  const std::vector<std::string> job_ids =
-      call.get_term().get_catalog_operations().delete_dataset(call.get_dataset(), should_delete_jobs);
+  const JsonRequest body = call.parse_body();
+  const DatasetDeletion deletion = call.get_term().get_catalog_operations().delete_dataset(
+      call.get_dataset(), body.get_boolean("delete_jobs"), parse_command_identity(body));
   const SiteRegions nodes = locate_nodes(call.context.config);
   std::set<std::string> pending_holders;
   for (const auto state = call.read_catalog();
@@ -126,8 +137,8 @@ HttpResponse delete_dataset(const Call& call) {
     pending_holders.insert_range(list_pending_holders(call, site, nodes));
   }
   return make_json_response({{"dataset", call.get_dataset()},
-                             {"deleted_job_ids", should_delete_jobs ? Json(job_ids) : Json::array()},
-                             {"remaining_job_ids", should_delete_jobs ? Json::array() : Json(job_ids)},
+                             {"deleted_job_ids", deletion.deleted_job_ids},
+                             {"remaining_job_ids", deletion.remaining_job_ids},
                              {"pending_holders", pending_holders}});
 }
 
@@ -177,12 +188,10 @@ HttpResponse retire_site(const Call& call) {
   }
   CatalogOperations& operations = call.get_term().get_catalog_operations();
   std::vector<std::string> job_ids;
-  for (const std::string& dataset : datasets) {
-    if (should_undo) {
-      operations.return_site(dataset, get_site(call));
-    } else {
-      job_ids.append_range(operations.retire_site(dataset, get_site(call), should_purge));
-    }
+  if (should_undo) {
+    operations.return_site(datasets, get_site(call), parse_command_identity(body));
+  } else {
+    job_ids = operations.retire_site(datasets, get_site(call), should_purge, parse_command_identity(body));
   }
   return make_json_response({{"datasets", datasets}, {"affected_job_ids", job_ids}});
 }

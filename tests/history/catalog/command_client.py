@@ -117,11 +117,12 @@ class CommandClient:
         entry = self.fetch_listing(dataset)["sites"].get(site, {"version": 0, "partitions": []})
         action = random.choice(list(ACTION_PROBABILITIES), p=list(ACTION_PROBABILITIES.values()))
         is_purge = action != "append" and random.random() < (0.5 if action == "retire" else 0.15)
-        if action == "retire":
-            return Intent("retire", dataset, site, is_purge=is_purge)
         key = f"key-{random.integers(2**62)}" if random.random() < 0.55 else None
-        if key and random.random() < 0.05 and self._intents and self._intents[-1].site == site:
-            key = self._intents[-1].key  # A mistake: the key of another command.
+        if action == "retire":
+            return Intent("retire", dataset, site, is_purge=is_purge, key=key)
+        last = self._intents[-1] if self._intents else None
+        if key and random.random() < 0.05 and last and last.site == site and last.action != "retire":
+            key = last.key  # A mistake: the key of another command.
         if_version = max(0, entry["version"] - int(random.choice([0, 0, 0, 2]))) if random.random() < 0.45 else None
         intent = Intent("ingest", dataset, site, (), (), action == "replace", is_purge, key, if_version)
         names = [*NAMES, *(record["name"] for record in entry["partitions"])] if action == "drop" else list(NAMES)

@@ -123,7 +123,16 @@ def is_refusal_justified(timeline: Timeline, attempt: Attempt, state: State) -> 
     intent = attempt.intent
     others = [other for other in timeline.attempts if not other.is_refused and other.start < attempt.end]
     if intent.action in ("retire", "return"):
-        return state.version == 0
+        is_late = any(
+            (
+                intent.action == "retire"
+                and other.intent.fingerprint == intent.fingerprint
+                and intent.key in (None, other.intent.key)
+            )
+            or other.end + (0 if other.is_acknowledged else RECOVERY_SECONDS) > attempt.start
+            for other in others
+        )
+        return state.version == 0 or (attempt.exit_status == 8 and is_late)
     if state.is_retired:
         return True
     if attempt.exit_status != 8:

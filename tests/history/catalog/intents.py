@@ -107,10 +107,10 @@ def write_content(dataset: str, site: str, content: int, input_directory: Path) 
 def build_arguments(intent: Intent, holder: str, input_directory: Path) -> list[object]:
     """Writes the input files into `input_directory`, and returns the arguments of `coreset` without `--config`."""
     options: list[object] = ["--dataset", intent.dataset, "--json", *(["--purge"] if intent.is_purge else [])]
+    options += ["--key", intent.key] if intent.key else []
     if intent.action in ("retire", "return"):
         return ["site-retire", "--site", intent.site, *options, *(["--undo"] if intent.action == "return" else [])]
     options += ["--site", holder, *([] if holder == intent.site else ["--replica-of", intent.site])]
-    options += ["--key", intent.key] if intent.key else []
     options += [] if intent.if_version is None else ["--if-version", intent.if_version]
     if intent.action == "drop":
         return ["drop-partition", *options, *intent.dropped_names]

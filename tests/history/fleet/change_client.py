@@ -108,6 +108,7 @@ class ChangeClient:
     def delete_dataset(self, should_delete_jobs: bool) -> None:
         with self.lock_days(days := list(self.days)):
             arguments = ["dataset", "delete", *(["--delete-jobs"] if should_delete_jobs else [])]
+            arguments += ["--key", f"key-{next(self._serial_numbers)}"]
             self._change("delete", arguments, {day: {} for day in days})
 
     def retry_past_command(self, index: int) -> None:
@@ -147,6 +148,6 @@ class ChangeClient:
                 self.days[day] = serial_numbers
             else:
                 del self.days[day]
-        if action != "delete":  # It has no key, so its repetition is a new command.
+        if action != "delete":  # Its retry may delete later jobs of the empty dataset, which the rules do not model.
             self.past_commands.append(arguments)
         return output
