@@ -59,9 +59,12 @@ Enlarging an inherited coreset was deleted. It could not add rows to the reservo
 | The former tests | 0 to 7 | 96 | 72 | 2 | 4 | 0.128 |
 | Without the limit on factors | 0 to 39 | 480 | 343 | 0 | 0 | 0.025 |
 | The same | From 1000 | 1,544 | 1,158 | 0 | 0 | 0.037 |
+| The whole rule, on new seeds | 2000 to 2099 | 2,000 | 1,460 | 0 | 0 | 0.012 |
 
-The last error is bug 2403. In that run, the centers cost over 1.01 times a cold job's on 14 inherited nights and 3 others, at most 1.021 times, and under 1/1.01 times on 9 nights.
-The coresets of those nights that were examined erred by about 0.1%, so this is the solver's variance between local optima and not the plan's.
+The error of 0.037 is bug 2403. In the last run, 120 plans were replaced after the solve, and no job took over 11% of its budget.
+
+That run's centers cost over 1.01 times a cold job's on 12 of the inherited nights and 9 of the 540 others, at most 1.027 times, and under 1/1.01 times on 16 nights.
+New plans do no better, so this is the solver's variance between local optima. It is open.
 
 Both workloads of `bench/nights --scale 0.05` kept their plans on four ordinary nights and one with a quarter of new rows.
 Two series that commit `bbe29959` had harmed, with errors of 278% and 13%, had errors under 1% and centers within 1.002 of a cold job's on their first night after the upgrade.
