@@ -1,0 +1,63 @@
+# Open bugs and their tests
+
+Each test asserts the correct behavior and is a strict expected failure, so a fix removes only its mark. Where a refusal is also correct, the test accepts one.
+The causes come from reading the code.
+
+## Found by an independent test of the operator's tools
+
+| Bug | Cause | Test |
+|---|---|---|
+| Adoption deletes one of two equal appends, and refuses a lost replacement | It goes through the rules for retries | `test_lost_commands.py` |
+| A job omits a site whose return the log lost | Retired sites' holders are not asked | The same |
+| An ingest on another site's host, or a clone's drop, changes a site's directory | It names no node, and is not locked | `test_directory_ownership.py` |
+| An unmounted volume confirms a purge | An empty directory passes for the disk | The same |
+| Jobs are refused after a late mount, or a former host's start | A holder does not check and report its disk again | None: only a timeout shows it |
+| A purge omits lost jobs, and labels that the log lacks | It covers only the jobs that it knows as live | `test_unknown_job_erasure.py` |
+| Upgraded rows count twice in another order | Imported partitions have no `row_set_hash` | `test_upgraded_appends.py` |
+| Adoption fails after an upgrade with the wrong job store | The planner waits for a conversion that another log recorded | The same |
+| A second upgrade beside the old log, or a way back that misses a site, deletes rows | The import compares only versions; conversion leaves nothing that the earlier release refuses | None: the earlier release must run |
+
+## Found by an independent test of the clients
+
+| Bug | Cause | Test |
+|---|---|---|
+| `[2030]` purges `2030`; a column with a comma cannot be selected | CLI11 parses list syntax | `test_literal_names.py`, `test_feature_selection.py` |
+| Files registered through a link fail once it moves | The link's path is stored | `test_literal_names.py` |
+| `column0` is a feature; `*` omits scalars beside a list; a constant `All` is refused | Rules on names, types and the last row | `test_feature_selection.py` |
+| A previewed DuckDB relation, and Swiss thousands, lose rows | The stream continues an open result; U+2019 is no known separator | `test_omitted_rows.py` |
+| The largest segment's ID moves unlisted | The check of a cluster counts the omitted date | `test_advancing_columns.py` |
+| Equal rows get two centers; `--allow-precision-loss` is ignored | Only some partitions get an origin | `test_float32_limits.py` |
+| A column near 1e-50 is constant | It underflows before it is scaled | The same |
+| Decimals and their digits in CSV have two digests | A decimal is rounded twice | `test_decimal_exports.py` |
+| `predict` refuses an empty part, and a Windows-1252 header | The part's ID type counts; the model replaces invalid UTF-8 | `test_predicted_files.py` |
+| `Spread` collides with a profile's `spread` | Names are compared with their case | `test_profile_columns.py` |
+| Jobs fail on `arrow.bool8` files that an earlier release registered | The column is now read differently | None: no fixture registers a file |
+
+## Found by independent tests of nightly use, erasure and limits, and by a code review
+
+| Bug | Cause | Test |
+|---|---|---|
+| Dropped rows stay at a relay after k changes | The last job with the former k stays retained | `test_leftover_rows.py` |
+| A cancelled job keeps a purged anchor | Only its own partitions decide whether it is listed | The same |
+| A relay without sites keeps rows; a subdirectory stops erasure | It gets no release; every entry is removed as a file | The same |
+| Links lead out of `input_roots` | Only data files are checked, before they are opened | `test_linked_summaries.py`; none for the race |
+| A fleet ingest collapses on a thin link; sites' own partition names block the catalog | A fixed 30 s per request; a quadratic search under the mutex | None: only wall time shows them |
+| The log grows without bound | It has no snapshots | None: it takes millions of files |
+
+## Found by a review of the manual and the journal
+
+| Bug | Cause | Test |
+|---|---|---|
+| A job omits a day that no site has, or without bounds one that few have | Only other sites' names make a site late | `test_missing_days.py` |
+| Large close values beside 0 are merged | That column gets no origin ([1600](../../decisions/input/1600-origins-before-rounding.md)) | `test_float32_limits.py` |
+| An export with fewer digits counts twice | Appends are compared by their values | `test_decimal_exports.py` |
+| `predict` ignores an ingest's order of unnamed columns; uint64 IDs return as text | A dataset stores neither that order nor that type | `test_predicted_files.py` |
+| Every ID is given up after late rows, or a changed constant under cosine | Only constant columns are omitted ([1620](../../decisions/centers/1620-segment-ids-by-overlap.md)) | `test_advancing_columns.py` |
+| Chosen rows avoid the sample | The hash and an inherited projection can be computed ([1301](../coreset/1301-open-rows-chosen-by-their-hash.md)) | `test_chosen_rows.py`; the projection was not reproduced |
+| A rollback of a site and the log loses an ingest | No witness remains | `test_diverged_disks.py` |
+| Constants of 0.1.0 are rounded or refused | Its format has no rounding errors | `test_upgraded_rows.py` |
+| Bytes are miscounted after a relay's rollback; a dump fails beside a drop; a full disk blocks a conversion | [1860](../../decisions/faults/1860-charging-a-lost-relay-session.md), [1630](../../decisions/jobs/1630-postgresql-roles-publications-and-dumps.md); a conversion writes headers | None; not reproduced |
+
+The input cannot decide these, so they have no test: ambiguous CSV files ([1610](../../decisions/input/1610-input-rules-on-structure-and-names.md)), a partly read reader
+([1611](../../decisions/input/1611-spent-streams-and-stale-directories.md)), and whether an append with equal features and other IDs holds the purged people.
+Parts that are named as arguments are read as given, which `test_stale_directories.py` requires.

@@ -1,0 +1,55 @@
+"""`predict` labels the files that its model was fitted on."""
+
+from contextlib import suppress
+
+import numpy as np
+import pandas as pd
+import pytest
+
+from harness.product import CommandError, run_command, run_job
+
+
+def predict_labels(path, model_directory, **options):
+    output_path = model_directory / "predicted.parquet"
+    run_command("predict", path, model=model_directory, output=output_path, **options)
+    return pd.read_parquet(output_path)["label"]
+
+
+@pytest.mark.xfail(strict=True, raises=CommandError, reason="the ID type of a part without rows counts as integers")
+def test_part_without_rows_is_accepted(rows, tmp_path):
+    frame = pd.DataFrame({"shopper": [f"u{index}" for index in range(len(rows))], "embedding": list(rows)})
+    (directory := tmp_path / "input").mkdir()
+    frame.to_parquet(directory / "part.0.parquet")
+    frame[:0].to_parquet(directory / "part.1.parquet")
+    run_job(directory, tmp_path / "model", k=4, threads=2, id_column="shopper")
+    assert len(predict_labels(directory, tmp_path / "model", id_column="shopper")) == len(rows)
+
+
+@pytest.mark.xfail(strict=True, raises=CommandError, reason="the model replaces a name's invalid UTF-8 by U+FFFD")
+def test_windows_1252_header_is_accepted_unless_the_job_refuses_it(rows, tmp_path):
+    frame = pd.DataFrame(rows, columns=["quantité", *"bcdef"])
+    frame.to_csv(path := tmp_path / "rows.csv", index=False, encoding="cp1252")
+    with suppress(CommandError):
+        run_job(path, tmp_path / "model", k=4, threads=2, json=True)
+    if (tmp_path / "model/model.cbor").exists():
+        assert len(predict_labels(path, tmp_path / "model")) == len(rows)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a dataset keeps no order of columns without names")
+def test_file_without_a_header_gets_no_wrong_labels_after_its_ingest_reordered_the_columns(fleet, rows, tmp_path):
+    np.savetxt(path := tmp_path / "rows.csv", rows[:, ::-1], delimiter=",")
+    fleet.ingest_rows(fleet.A, path, feature_columns=[f"f{index}" for index in reversed(range(6))])
+    job_id = fleet.run_job(4, allow_empty_sites=True)["job_id"]
+    fleet.run_command("fetch", job_id, output_directory=tmp_path / "model")
+    expected_labels = np.square(rows[:, None] - fleet.client.fetch_centers(job_id)).sum(axis=2).argmin(axis=1)
+    with suppress(CommandError):
+        np.testing.assert_array_equal(predict_labels(path, tmp_path / "model"), expected_labels)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="IDs are stored as int64 or as text")
+def test_uint64_ids_return_as_integers(rows, tmp_path):
+    ids = np.uint64(2**63) + np.arange(len(rows), dtype=np.uint64)
+    pd.DataFrame({"shopper": ids, "embedding": list(rows)}).to_parquet(path := tmp_path / "rows.parquet")
+    run_job(path, tmp_path / "model", k=4, threads=2, id_column="shopper")
+    predict_labels(path, tmp_path / "model", id_column="shopper")
+    assert pd.read_parquet(tmp_path / "model/predicted.parquet")["id"].tolist() == ids.tolist()

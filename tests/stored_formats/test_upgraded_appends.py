@@ -1,0 +1,45 @@
+"""Appends that commit f3085ca wrote to `upgrade-3`, in which the dataset "keyed" has one of make_table(10)."""
+
+import shutil
+from contextlib import suppress
+from pathlib import Path
+
+import pytest
+from fixture_values import CLUSTER_OPTIONS
+from upgrade_commands import SITE, list_row_counts, make_table
+
+import coreset
+from harness.product import CommandError, run_command
+from polling import wait_until
+
+FIXTURE_DIRECTORY = Path(__file__).parent / "upgrade-3/cluster"
+
+
+@pytest.fixture
+def directory(tmp_path):
+    return shutil.copytree(FIXTURE_DIRECTORY, tmp_path / "cluster")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="imported partitions have no row_set_hash")
+def test_append_in_another_row_order_counts_once(directory):
+    with coreset.LocalCluster(directory, **CLUSTER_OPTIONS) as cluster:
+        with suppress(coreset.ConflictError):
+            coreset.ingest_rows(make_table(10)[::-1], site=SITE, dataset="keyed", config_path=cluster.config_path)
+        assert list_row_counts(cluster.client, "keyed") == {"+00000001": 10}
+
+
+@pytest.mark.xfail(strict=True, raises=CommandError, reason="the planner waits for a holder that another log converted")
+def test_rows_are_adopted_after_a_first_upgrade_with_the_wrong_job_store(directory):
+    (directory / "jobs.sqlite").unlink()
+    with coreset.LocalCluster(directory, **CLUSTER_OPTIONS):
+        wait_until(lambda: not list(directory.rglob("manifest-*")))
+    # The remedy that "cannot upgrade the job store" names.
+    for path in directory.glob("jobs.sqlite*"):
+        path.unlink()
+    shutil.copy(FIXTURE_DIRECTORY / "jobs.sqlite", directory)
+    for path in directory.glob("nodes/*relay*"):
+        shutil.rmtree(path)
+    with coreset.LocalCluster(directory, **CLUSTER_OPTIONS) as cluster:
+        options = {"config": cluster.config_path, "site": SITE, "dataset": "keyed", "retry_seconds": 0}
+        run_command("site-accept", adopt="all", **options)
+        assert list_row_counts(cluster.client, "keyed") == {"+00000001": 10}
