@@ -26,13 +26,14 @@ def truncate_file(path):
 def test_slices_that_are_damaged_before_a_step_are_fetched_again(tmp_path, step, damage_file):
     random = np.random.default_rng(0)
     rows = random.normal(scale=3, size=(8, 40))[random.integers(0, 8, 30_000)] + random.normal(size=(30_000, 40))
-    job_ids, damaged_paths, lock = [], [], threading.Lock()
+    is_armed, damaged_paths, lock = threading.Event(), [], threading.Lock()
 
     def damage_before_step(is_request):
         with lock:
-            if not is_request or not job_ids or damaged_paths:
+            if not is_request or not is_armed.is_set() or damaged_paths:
                 return
-            if step in [entry["step"] for entry in client.get_job(job_ids[0])["steps"]]:
+            job = client.get_job(client.list_jobs()[0]["job_id"])
+            if job["state"] == "running" and step in [entry["step"] for entry in job["steps"]]:
                 damaged_paths.extend(tmp_path.glob("data/relay/slices/*-*"))
                 for path in damaged_paths:
                     try:
@@ -51,11 +52,13 @@ def test_slices_that_are_damaged_before_a_step_are_fetched_again(tmp_path, step,
         try:
             client = deployment.create_client()
             expected = client.wait_for_job(client.submit_job(8, epsilon=0.1)["job_id"])
-            job_ids.append(client.submit_job(8, epsilon=0.1)["job_id"])
-            actual = client.wait_for_job(job_ids[0], timeout_seconds=120)
+            is_armed.set()
+            actual = client.wait_for_job(client.submit_job(8, epsilon=0.1)["job_id"], timeout_seconds=120)
+            steps = client.fetch_report(actual["job_id"])["steps"]
         finally:
             deployment.processes["main"].kill()
 
         assert damaged_paths
+        assert "relay" in {interval["node"] for entry in steps for interval in entry["blocked_intervals"]}
         assert actual["result"]["digest"] == expected["result"]["digest"]
         assert deployment.processes["relay"].poll() is None
