@@ -217,3 +217,8 @@
 | [2547](2547-manual-replica-was-evicted.md) | A manual replica was removed as surplus |
 | [2549](2549-restoring-a-backup-could-remove-a-last-copy.md) | The runbook's restore could remove another site's last copy |
 | [2550](2550-ingest-moved-to-a-holder-with-other-input.md) | An ingest moved to a holder with other input, and committed an empty day |
+| [2562](2562-a-repeated-deletion-purged-later-rows.md) | A repeated `dataset delete` purged later rows |
+| [2563](2563-dataset-delete-misreported-what-remained.md) | `dataset delete` misreported what remained, and returned retired sites |
+| [2564](2564-rules-forgot-that-late-rows-belong-to-their-day.md) | Several rules forgot that late rows belong to their day |
+| [2565](2565-a-stored-name-became-late-rows.md) | A stored partition became the late rows of another |
+| [2566](2566-adopting-a-copy-undid-a-drop.md) | Adopting an automatic copy undid a drop |

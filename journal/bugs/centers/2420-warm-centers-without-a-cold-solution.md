@@ -23,4 +23,14 @@ Within one version, another seed on the same rows still changes no center, as pr
 
 **Test.** `test_stationary_rows_with_repetitions_get_the_centers_of_a_cold_job_at_large_k` got 1.022 before.
 
-**Cost.** In a prototype, an ordinary `nightly` night went from 4.5 s to 8.1 s, and from 8.7 MB to 13.6 MB between regions.
+**Cost.** `bench/nights --nights ordinary ordinary` ran three times on each of `ef4b0cf` and `4349fe1`, alternately, on an idle host with 32 cores. Every run passed its checks.
+The second commit also has the new test of inherited plans and the rows' checksums, which were not timed separately.
+
+| `nightly`, median (range) | Before | After |
+|---|---|---|
+| Third night, s | 4.01 (4.00 to 4.24) | 7.77 (7.70 to 8.02) |
+| Its CPU time, s | 89 | 169 |
+| Between regions, MB | 6.6 | 11.5 |
+| Coordinator, MiB | 1,254 | 978 |
+| Relay, MiB | 535 | 620 |
+| First night, s | 31.2 (30.7 to 31.6) | 30.9 (30.8 to 31.3) |

@@ -41,3 +41,4 @@
 | [1494](1494-refused-export-of-a-join.md) | The export of a join was refused as a pivot table |
 | [2241](2241-export-of-a-frozen-host.md) | A frozen host's export overwrote a later one |
 | [2513](2513-error-quoted-an-id.md) | The error of a fleet ingest carried an ID out of its site |
+| [2560](2560-an-earlier-program-unlisted-intact-rows.md) | The program of an earlier release unlisted intact rows |

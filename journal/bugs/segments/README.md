@@ -35,3 +35,4 @@
 | [1495](1495-open-price-tier-takes-another-value.md) | Open: segments swap IDs if they move to other segments' earlier values |
 | [1560](1560-comparison-of-id-matchings.md) | Comparing ID matchings on planted segments |
 | [2471](2471-ids-after-changing-exclusions.md) | Segment IDs referred to an old night when the excluded sites changed |
+| [2561](2561-nested-cosine-cost-was-too-high.md) | A nested cosine job's cost was 20% too high |

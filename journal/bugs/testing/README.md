@@ -11,3 +11,4 @@
 | [1329](1329-race-in-the-mock-registry.md) | A storage test raced on its mock catalog |
 | [2406](2406-chains-too-small-to-fail.md) | The chains in CI could not show a stale plan |
 | [2514](2514-tests-that-depended-on-timing.md) | Tests that depended on timing, or could not fail |
+| [2590](2590-open-bugs-and-their-tests.md) | Open bugs and their tests |
