@@ -80,6 +80,29 @@ def test_repetition_after_a_later_ingest_needs_a_new_key(fleet, words):
         assert fleet.list_partition_names()[0] == [partition]
 
 
+@pytest.mark.parametrize("key", [None, "first"])
+def test_repeated_retirement_keeps_a_dataset_that_is_newer_than_the_first_attempt(fleet, key):
+    fleet.ingest_rows(A, make_rows(10), partition="1")
+    fleet.client.retire_site(A, purge=True, key=key)
+    fleet.client.return_site(A)
+    fleet.ingest_rows(A, make_rows(20), partition="2", dataset="new")
+    with pytest.raises(coreset.ConflictError, match="new --key"):
+        fleet.client.retire_site(A, purge=True, key=key)
+    assert fleet.client.list_partitions("new", site=A)[0]["row_count"] == 20
+    fleet.client.retire_site(A, purge=True, key="second")
+    assert A not in [entry["site"] for entry in fleet.client.list_partitions("new")]
+
+
+def test_retirement_from_one_dataset_is_no_attempt_for_the_others(fleet):
+    for dataset in ("first", "second"):
+        fleet.ingest_rows(A, make_rows(10), dataset=dataset)
+    fleet.client.retire_site(A, dataset="first")
+    fleet.ingest_rows(A, make_rows(10), dataset="third")
+    fleet.client.retire_site(A, dataset="third")
+    fleet.client.retire_site(A)
+    assert A not in [entry["site"] for entry in fleet.client.list_partitions("second")]
+
+
 @pytest.mark.parametrize("is_committed", [False, True])
 @pytest.mark.parametrize("command", ["set", "return"])
 def test_late_request_undoes_no_later_setting_or_retirement(fleet, monkeypatch, command, is_committed):

@@ -30,14 +30,30 @@ bool is_destructive(const proto::CatalogEntry& entry) {
          });
 }
 
-void check_not_superseded(const DatasetCatalog& dataset, const proto::DatasetCommand& command,
-                          const CommandIdentity& identity, const proto::CatalogEntry& entry) {
+// Whether the site's first version in `dataset` follows the entry at `index`.
+bool is_site_newer(const DatasetCatalog& dataset, const std::string& site_name, std::uint64_t index) {
+  const auto site = dataset.sites.find(site_name);
+  return site == dataset.sites.end() || site->second.version_commits.empty() ||
+         site->second.version_commits.front().index > index;
+}
+
+// `scope` has all datasets of the command. An earlier attempt has no record in those that were created after it.
+void check_not_superseded(const CatalogState& state, std::span<const std::string> scope,
+                          const proto::DatasetCommand& command, const CommandIdentity& identity,
+                          const proto::CatalogEntry& entry) {
   const auto is_repeated = [&](const proto::DatasetCommand& earlier) {
     if (earlier.site() != command.site()) return false;
     return identity.key.empty() ? earlier.kind() == command.kind() : earlier.key_checksum() == command.key_checksum();
   };
+  const auto has_earlier_attempt = [&](const std::string& name) {
+    return std::ranges::any_of(state.get_dataset(name).commands, [&](const auto& earlier) {
+      return is_repeated(earlier.second) &&
+             (name == command.dataset() || (is_destructive(entry) && is_site_newer(state.get_dataset(command.dataset()),
+                                                                                   command.site(), earlier.first)));
+    });
+  };
   if (identity.key.empty() && !is_destructive(entry)) return;
-  if (std::ranges::none_of(dataset.commands | std::views::values, is_repeated)) return;
+  if (std::ranges::none_of(scope, has_earlier_attempt)) return;
   throw Error(ErrorCode::kConflict,
               "{}: {}, and repeating it would undo later commands; nothing was changed. If this is no late retry, pass "
               "a new --key",
@@ -75,15 +91,20 @@ const proto::DatasetCommand* find_dataset_command(const DatasetCatalog& dataset,
 
 proto::CatalogEntry plan_dataset_command(const CatalogState& state, proto::DatasetCommand command,
                                          const CommandIdentity& identity,
-                                         const std::function<proto::CatalogEntry()>& plan_effects) {
-  const DatasetCatalog& dataset = state.get_dataset(command.dataset());
-  if (find_dataset_command(dataset, identity) != nullptr) return {};
+                                         const std::function<proto::CatalogEntry()>& plan_effects,
+                                         std::span<const std::string> scope) {
+  if (scope.empty()) scope = {&command.dataset(), 1};
+  const auto has_command = [&](const std::string& name) {
+    return find_dataset_command(state.get_dataset(name), identity) != nullptr;
+  };
+  if (std::ranges::any_of(scope, has_command)) return {};
   command.set_command_id(identity.command_id);
   if (!identity.key.empty()) command.set_key_checksum(compute_checksum(identity.key));
   proto::CatalogEntry entry = plan_effects();
   if (!entry.site_changes().empty() || !entry.dataset_changes().empty()) {
-    check_not_superseded(dataset, command, identity, entry);
-    if (identity.base_index) check_not_concurrent(dataset, command, *identity.base_index, entry);
+    check_not_superseded(state, scope, command, identity, entry);
+    if (identity.base_index)
+      check_not_concurrent(state.get_dataset(command.dataset()), command, *identity.base_index, entry);
   }
   for (const proto::JobChange& change : entry.job_changes()) {
     if (change.kind() == proto::JobChange::KIND_DELETE) command.add_deleted_job_ids(change.job_id());

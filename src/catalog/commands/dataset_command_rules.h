@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <functional>
 #include <optional>
+#include <span>
 #include <string>
 
 #include "catalog/state/catalog_state.h"
@@ -25,9 +26,11 @@ struct CommandIdentity {
 
 // Returns the result of `plan_effects` with a record of `command`, which has its kind, dataset and site. Returns an
 // empty entry if it has been committed. Throws kConflict if it would change the dataset, and is late.
+// If the request covers several datasets, `scope` has all of them.
 [[nodiscard]] proto::CatalogEntry plan_dataset_command(const CatalogState& state, proto::DatasetCommand command,
                                                        const CommandIdentity& identity,
-                                                       const std::function<proto::CatalogEntry()>& plan_effects);
+                                                       const std::function<proto::CatalogEntry()>& plan_effects,
+                                                       std::span<const std::string> scope = {});
 
 [[nodiscard]] proto::DatasetCommand make_dataset_command(proto::DatasetCommand::Kind kind, const std::string& dataset,
                                                          const std::string& site = {});

@@ -180,9 +180,10 @@ std::vector<std::string> CatalogOperations::retire_site(const std::vector<std::s
   catalog_.commit_entry([&](const CatalogState& state) {
     proto::CatalogEntry entry;
     for (const std::string& dataset : datasets) {
-      entry.MergeFrom(plan_dataset_command(state, make_dataset_command(kind, dataset, site), identity, [&] {
-        return plan_site_retirement(state, dataset, site, should_purge, runtime_.get_unix_time().count());
-      }));
+      entry.MergeFrom(plan_dataset_command(
+          state, make_dataset_command(kind, dataset, site), identity,
+          [&] { return plan_site_retirement(state, dataset, site, should_purge, runtime_.get_unix_time().count()); },
+          datasets));
     }
     return entry;
   });
@@ -202,7 +203,7 @@ void CatalogOperations::return_site(const std::vector<std::string>& datasets, co
     for (const std::string& dataset : datasets) {
       entry.MergeFrom(plan_dataset_command(
           state, make_dataset_command(proto::DatasetCommand::KIND_RETURN, dataset, site), identity,
-          [&] { return plan_site_return(state, dataset, site, runtime_.get_unix_time().count()); }));
+          [&] { return plan_site_return(state, dataset, site, runtime_.get_unix_time().count()); }, datasets));
     }
     return entry;
   });
