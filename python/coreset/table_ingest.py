@@ -175,9 +175,10 @@ def ingest_snapshot(
         )
     spans_sites = PLACEHOLDER.search(site) is not None
     features = [snapshot.columns[name] for name in columns["feature_columns"]]
+    call_identity = [snapshot.revision, files, bool(options.get("replace"))] if key is None else key
     selection = {
         "sequence": snapshot.sequence,
-        "digest": compute_digest(snapshot.table_id, [snapshot.revision, files] if key is None else key),
+        "digest": compute_digest(snapshot.table_id, call_identity),
         "has_explicit_key": key is not None,
         "spans_sites": spans_sites,
         "excluded_sites": sorted(excluded_sites) if spans_sites else [],

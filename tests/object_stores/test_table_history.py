@@ -61,6 +61,37 @@ def test_a_retry_keeps_the_rows_of_a_site_that_had_none(table, keys):
     assert table.count_rows() == [80, 40]
 
 
+@pytest.mark.parametrize("options", [{"partition": "2"}, {"replace": True}], ids=["named", "replacement"])
+def test_a_retry_with_replace_keeps_a_later_ingest_at_a_site_without_a_command(table, options):
+    table.append_days((0, 1))
+    table.ingest_version(replace=True)
+    rows = make_shoppers(range(5000, 5030))
+    coreset.ingest_rows(rows, site=table.sites[1], id_column="shopper", config_path=table.config_path, **options)
+    with pytest.raises(coreset.ConflictError, match="superseded"):
+        table.ingest_version(replace=True)
+    assert table.count_rows() == [40, 30]
+    assert table.ingest_version(replace=True, key="again")["removed_row_count"] == 30
+
+
+def test_the_first_call_with_replace_is_no_retry_of_one_without(table):
+    table.append_days((0, 1))
+    table.ingest_version()
+    rows = make_shoppers(range(5000, 5030))
+    coreset.ingest_rows(rows, site=table.sites[1], id_column="shopper", config_path=table.config_path)
+    assert table.ingest_version(replace=True)["removed_row_count"] == 30
+
+
+def test_a_retry_keeps_a_later_drop_at_a_site_without_a_command(table):
+    table.append_days((0, 1), (1, 1))
+    table.ingest_version()
+    table.append_days((0, 2), (1, 2))
+    table.ingest_version(excluded_sites=table.sites[1:])
+    coreset.drop_partitions("1", site=table.sites[1], config_path=table.config_path)
+    with pytest.raises(coreset.ConflictError, match="superseded"):
+        table.ingest_version()
+    assert table.count_rows() == [80, 0]
+
+
 def test_a_retry_does_not_undo_another_filter_on_the_same_snapshot(table):
     table.append_days((0, 1), (1, 2))
     table.ingest_version(partition_filter=lambda day: day == "1")

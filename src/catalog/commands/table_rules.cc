@@ -28,6 +28,34 @@ bool is_superseded(const DatasetCatalog& dataset, const CommandInput& input) {
   });
 }
 
+// A call counts from its first commit on, also at a site that it did not reach and where its key is therefore new.
+// Other calls are left to is_superseded: as replacements, they set no name's touch_index.
+void check_keeps_later_commands(const DatasetCatalog& dataset, const CommandInput& input,
+                                const CommandDifference& difference) {
+  const std::uint64_t first_index =
+      dataset.table_history.find_first_index(input.context.site, input.command.table().selection());
+  // With if_version, the caller says which commands it knows, and check_not_late refuses later ones.
+  if (first_index == 0 || input.command.has_if_version()) return;
+  const auto& commits = input.site.version_commits;
+  const auto later_commit = std::ranges::upper_bound(commits, first_index, {}, &VersionCommit::index);
+  const auto check_name = [&](const std::string& name, bool has_later_rows) {
+    const auto state = input.site.names.find(name);
+    if (!has_later_rows && (state == input.site.names.end() || state->second.touch_index <= first_index)) return;
+    throw Error(ErrorCode::kConflict,
+                "cannot ingest table_id={} into dataset={:?} at site={}: a later command on partition={} has "
+                "superseded this call; nothing was changed. If this is no late retry, pass a new key",
+                input.command.table().table_id(), input.context.dataset, input.context.site, name);
+  };
+  for (const PartitionState* removed : difference.removed_partitions) {
+    const proto::CatalogPartition& stored = removed->description;
+    check_name(stored.name(), stored.table_id().empty() && stored.row_count() > 0 && later_commit != commits.end() &&
+                                  stored.added_version() >= later_commit->version);
+  }
+  for (const MatchedPut& put : difference.puts) {
+    if (put.effect == PutEffect::kAddition) check_name(put.name, false);
+  }
+}
+
 // A new object of equal rows is an effect too, since it may register files that the table has since dropped.
 bool has_effect(const CommandInput& input, const CommandDifference& difference) {
   return !difference.is_empty() || std::ranges::any_of(input.command.puts(), [&](const proto::PartitionPut& put) {
@@ -80,6 +108,7 @@ bool check_table_ingest(const DatasetCatalog& dataset, const CommandInput& input
                 input.command.table().table_id(), input.context.dataset, input.context.site);
   }
   if (!input.command.replaces_other_rows()) check_has_only_table_rows(input);
+  check_keeps_later_commands(dataset, input, difference);
   check_rows_are_not_elsewhere(dataset, input);
   return true;
 }

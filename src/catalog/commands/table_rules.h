@@ -6,7 +6,7 @@
 
 namespace coreset {
 
-// Checks that the command undoes no later ingest of a table, removes only the table's rows, and adds none that another
+// Checks that the command undoes no later command, removes only the table's rows, and adds none that another
 // site keeps. Returns false for a superseded command without effect, which must not be recorded. Throws kConflict, or
 // kInvalidArgument if rows would count twice. The command has a table.
 [[nodiscard]] bool check_table_ingest(const DatasetCatalog& dataset, const CommandInput& input,
