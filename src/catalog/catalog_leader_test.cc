@@ -520,5 +520,34 @@ TEST(PartitionRunsTest, DecodesWhatItEncodesAndRefusesOtherRuns) {
   }
 }
 
+TEST_F(CatalogLeaderTest, RefusesARoundedCompactionBesideANewFile) {
+  run_command({.puts = {{"", {"X"}}}});
+  run_command({.puts = {{"", {"Y"}}}});
+  expect_refusal({.puts = {{"", {"xy", "z"}}}}, "only before rounding");
+}
+
+TEST_F(CatalogLeaderTest, KeepsAnAdoptedObjectThatNeedsAnotherName) {
+  run_command({.puts = {{"", {"xy"}}}});
+  const Arguments replica{.holder = "r"};
+  const proto::CatalogReply base = synchronize_holder(replica);
+  proto::CatalogRequest request;
+  proto::Command& command = *request.mutable_command();
+  command.set_command_id(compute_digest("adoption"));
+  command.set_base_index(base.position().index());
+  command.set_is_append(true);
+  command.set_is_adoption(true);
+  *command.mutable_schema() = make_test_schema();
+  proto::PartitionPut& put = *command.add_puts();
+  *put.mutable_partition() = make_test_partition(base.next_append_name(), {"xy"});
+  put.set_object_id(++last_identifier_);
+  std::set<ObjectId>& objects = disks_[{replica.site, replica.holder}].objects;
+  objects.insert(put.object_id());
+
+  const proto::CatalogReply reply = send_request(replica, request);
+  EXPECT_EQ(reply.outcome().required_name(), "+00000001");
+  EXPECT_THAT(reply.dead_objects(), IsEmpty());
+  EXPECT_THAT(objects, ElementsAre(put.object_id()));
+}
+
 }  // namespace
 }  // namespace coreset

@@ -119,6 +119,24 @@ def test_rewritten_and_compacted_files_add_no_row_twice(fleet, tmp_path, options
     assert sum(get_row_counts(fleet).values()) == 6
 
 
+@pytest.mark.parametrize("options", [{"partition": DAY_1, "append": True}, {}], ids=["late", "unnamed"])
+def test_a_compacted_file_beside_another_file_adds_no_row_twice(fleet, tmp_path, options):
+    fleet.ingest_rows(A, write_late_rows(tmp_path / "day", [1]), partition=DAY_1, id_column="shopper")
+
+    def append_files(*file_ids):
+        directory = tmp_path / "_".join(str(sum(ids)) for ids in file_ids)
+        for index, ids in enumerate(file_ids):
+            write_late_rows(directory / str(index), ids)
+        return fleet.ingest_rows(A, directory, id_column="shopper", **options)["added_row_count"]
+
+    assert [append_files([2]), append_files([3], [4]), append_files([5]), append_files([6])] == [1, 2, 1, 1]
+    for compacted_ids in ([2, 3, 4], [5, 4]):
+        with pytest.raises(coreset.ConflictError, match="is new, but"):
+            append_files(compacted_ids, [7])
+    assert append_files([2, 3], [5, 6]) == 0
+    assert sum(get_row_counts(fleet).values()) == 6
+
+
 def test_an_append_to_a_purged_partition_or_after_a_later_append_needs_a_later_version(fleet):
     fleet.ingest_rows(A, make_rows(20), partition=DAY_1)
     version = fleet.ingest_rows(A, make_rows(19), partition=DAY_1, purge=True)["version"]

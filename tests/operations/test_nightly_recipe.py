@@ -53,15 +53,18 @@ def test_recipe_labels_each_window_with_late_rows_and_a_dead_node_and_is_safe_to
     for day in (1, 2, 3):
         fleet.write_day(day, rows, fleet.SITES)
         if day == 3:
-            for site in fleet.SITES:
-                (fleet.input_root / "late" / site / "2030-01-02").mkdir(parents=True)
-            late_path = fleet.input_root / "late" / fleet.A / "2030-01-02/part-0.parquet"
-            write_table(late_path, shopper=[1200], embedding=rows[:1].tolist())
-            assert run_script(late_ingest, 2) == run_script(runbook) == 0
+            for batch in (0, 1):
+                for site in fleet.SITES:
+                    (fleet.input_root / "late" / site / f"2030-01-02/{batch}").mkdir(parents=True)
+                late_path = fleet.input_root / "late" / fleet.A / f"2030-01-02/{batch}/part-0.parquet"
+                write_table(late_path, shopper=[1200 + batch], embedding=rows[batch : batch + 1].tolist())
+                assert run_script(f"batch={batch}{late_ingest}", 2) == 0
+            assert run_script(runbook) == 0
             fleet.set_node_state(fleet.A, "cut")
         assert run_script(recipe, day) == 0
         labels = pq.read_table(fleet.output_root / f"2030-01-0{day}").to_pydict()
-        expected_ids = [index for index in range(1200) if day - 2 <= index % 400 // 100 < day] + [1200] * (day == 3)
+        expected_ids = [index for index in range(1200) if day - 2 <= index % 400 // 100 < day]
+        expected_ids += [1200, 1201] * (day == 3)
         assert sorted(labels["id"]) == expected_ids
         segments |= {(shopper % 4, label) for shopper, label in zip(labels["id"], labels["label"], strict=True)}
     assert len(segments) == 4

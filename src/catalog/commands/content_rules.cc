@@ -224,10 +224,12 @@ void check_not_rounded_copy(const CommandInput& input, const CommandDifference& 
     for (const proto::PartitionFile& file : added.files()) check_rows(file.name(), file.float32_set_checksum());
     if (!input.command.is_append()) continue;
     check_rows("the input", sum_float32_set_checksums(added));
-    const auto compute_sum = [](const proto::CatalogPartition& partition) {
-      return RowSum{sum_float32_set_checksums(partition), 0};
-    };
-    if (!find_merged_partitions(list_append_peers(input.site, target), added, compute_sum).empty()) {
+    const StoredFileRuns runs(list_append_peers(input.site, target), &proto::PartitionFile::float32_set_checksum);
+    for (const proto::PartitionFile& file : added.files()) {
+      if (!runs.find_partitions(file).empty())
+        throw make_rounding_error(input, file.name(), "site=" + input.context.site);
+    }
+    if (!runs.find_partitions(added).empty()) {
       throw make_rounding_error(input, "the input", "site=" + input.context.site);
     }
   }

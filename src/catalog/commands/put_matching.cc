@@ -1,9 +1,9 @@
 #include "catalog/commands/put_matching.h"
 
 #include <algorithm>
-#include <array>
 #include <charconv>
-#include <map>
+#include <iterator>
+#include <span>
 #include <tuple>
 #include <unordered_map>
 
@@ -63,40 +63,43 @@ MatchedPut match_partition(const CommandInput& input, const proto::PartitionPut&
   return matched;
 }
 
-RowSum read_row_set_hash(const proto::CatalogPartition& partition) {
-  if (partition.row_set_hash().empty()) return {};
-  return ByteReader(partition.row_set_hash(), "row_set_hash").read_value<RowSum>();
-}
-
-// Returns those of `partitions` that have the put's files, or none.
+// Returns those of `partitions` that have the put's rows, in the same files or in ones that it merges, or none.
 PartitionList match_files(const CommandInput& input, const PartitionList& partitions,
                           const proto::CatalogPartition& put) {
+  const StoredFileRuns runs(partitions, &proto::PartitionFile::row_set_checksum);
+  PartitionList matches = runs.find_partitions(put);
+  if (!matches.empty()) return matches;
   std::unordered_map<std::uint64_t, const PartitionState*> owners;
   for (const PartitionState* partition : partitions) {
     for (const proto::PartitionFile& file : partition->description.files()) {
       owners.emplace(get_stored_checksum(file), partition);
     }
   }
-  PartitionList matches;
   const proto::PartitionFile* new_file = nullptr;
   const proto::PartitionFile* old_file = nullptr;
   const PartitionState* old_owner = nullptr;
   for (const proto::PartitionFile& file : put.files()) {
     const std::vector<std::uint64_t> checksums = list_row_checksums(file);
     const auto checksum = std::ranges::find_if(checksums, [&](std::uint64_t value) { return owners.contains(value); });
-    if (checksum != checksums.end()) {
+    const PartitionList file_owners =
+        checksum != checksums.end() ? PartitionList{owners.at(*checksum)} : runs.find_partitions(file);
+    if (!file_owners.empty()) {
       old_file = &file;
-      old_owner = owners.at(*checksum);
-      if (!std::ranges::contains(matches, old_owner)) matches.push_back(old_owner);
+      old_owner = file_owners.front();
+      for (const PartitionState* owner : file_owners) {
+        if (!std::ranges::contains(matches, owner)) matches.push_back(owner);
+      }
     } else if (file.row_count() > 0) {
       new_file = &file;
     }
   }
   if (old_file == nullptr || new_file == nullptr) return matches;
   throw Error(ErrorCode::kConflict,
-              "cannot ingest into dataset={:?}: {} is new, but {} has the same rows as a file of partition={}; omit "
-              "the files that were ingested before, pass --replace, or pass a new --key to append them again",
-              input.context.dataset, new_file->name(), old_file->name(), old_owner->get_name());
+              "cannot ingest into dataset={:?}: {} is new, but {} has the same rows as a file of partition={}, or "
+              "merges such files; name only the new files, or give each batch its own directory. {}new --key appends "
+              "all of them again",
+              input.context.dataset, new_file->name(), old_file->name(), old_owner->get_name(),
+              get_append_target(put.name()).empty() ? "--replace keeps only these files, and a " : "A ");
 }
 
 MatchedPut match_append(const CommandInput& input, const proto::PartitionPut& put) {
@@ -120,8 +123,7 @@ MatchedPut match_append(const CommandInput& input, const proto::PartitionPut& pu
     };
     return match_partition(input, put, *std::ranges::max(matches, {}, rank_match));
   }
-  matches = find_merged_partitions(candidates, put.partition(), read_row_set_hash);
-  if (matches.empty()) matches = match_files(input, candidates, put.partition());
+  matches = match_files(input, candidates, put.partition());
   if (matches.empty()) return addition;
   for (const PartitionState* partition : matches) {
     if (!input.is_held(*partition)) throw make_other_order_error(input, *partition);
@@ -144,20 +146,41 @@ PartitionList list_append_peers(const SiteState& site, std::string_view target) 
   return peers;
 }
 
-PartitionList find_merged_partitions(const PartitionList& partitions, const proto::CatalogPartition& put,
-                                     RowSum (*compute_sum)(const proto::CatalogPartition&)) {
-  const RowSum expected = compute_sum(put);
-  if (expected == RowSum{}) return {};
-  // Maps the sum of the partitions before an element to that element.
-  std::map<RowSum, PartitionList::const_iterator> starts;
-  RowSum total{};
-  for (auto last = partitions.begin(); last != partitions.end(); ++last) {
-    starts.emplace(total, last);
-    const RowSum sum = compute_sum((*last)->description);
-    if (sum == RowSum{}) starts.clear();
-    total = {total[0] + sum[0], total[1] + sum[1]};
-    const auto start = starts.find({total[0] - expected[0], total[1] - expected[1]});
-    if (start != starts.end()) return {start->second, std::next(last)};
+StoredFileRuns::StoredFileRuns(const PartitionList& partitions, ChecksumGetter get_checksum)
+    : get_checksum_(get_checksum) {
+  for (const PartitionState* partition : partitions) {
+    for (const proto::PartitionFile& file : partition->description.files()) {
+      if (file.row_count() == 0) continue;
+      owners_.push_back(partition);
+      prefix_sums_.push_back(add_file(prefix_sums_.back(), file));
+    }
+  }
+}
+
+PartitionList StoredFileRuns::find_partitions(const proto::PartitionFile& file) const {
+  return find_run(add_file({}, file));
+}
+
+PartitionList StoredFileRuns::find_partitions(const proto::CatalogPartition& put) const {
+  RowSum sum;
+  for (const proto::PartitionFile& file : put.files()) sum = add_file(sum, file);
+  return find_run(sum);
+}
+
+StoredFileRuns::RowSum StoredFileRuns::add_file(RowSum sum, const proto::PartitionFile& file) const {
+  return {sum.first + (file.*get_checksum_)(), sum.second + file.row_count()};
+}
+
+PartitionList StoredFileRuns::find_run(RowSum expected) const {
+  if (expected.first == 0 || expected.second == 0) return {};
+  std::size_t begin = 0;
+  for (std::size_t end = 1; end < prefix_sums_.size(); ++end) {
+    const auto [checksum, row_count] = prefix_sums_[end];
+    while (row_count - prefix_sums_[begin].second > expected.second) ++begin;
+    if (RowSum(checksum - prefix_sums_[begin].first, row_count - prefix_sums_[begin].second) != expected) continue;
+    PartitionList partitions;
+    std::ranges::unique_copy(std::span(owners_).subspan(begin, end - begin), std::back_inserter(partitions));
+    return partitions;
   }
   return {};
 }

@@ -2,10 +2,10 @@
 #pragma once
 
 #include <algorithm>
-#include <array>
 #include <cstdint>
 #include <set>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "catalog/commands/request_context.h"
@@ -67,13 +67,31 @@ struct CommandInput {
 // then its appends, or all of them if `target` is empty.
 [[nodiscard]] std::vector<const PartitionState*> list_append_peers(const SiteState& site, std::string_view target);
 
-// A checksum of rows in any order, which is additive across partitions. Zero if it is unknown.
-using RowSum = std::array<std::uint64_t, 2>;
-// Returns consecutive elements of `partitions` that together have the rows of `put` and no others, or none. So a
-// compaction of earlier appends is recognized.
-[[nodiscard]] std::vector<const PartitionState*> find_merged_partitions(
-    const std::vector<const PartitionState*>& partitions, const proto::CatalogPartition& put,
-    RowSum (*compute_sum)(const proto::CatalogPartition&));
+// Finds consecutive stored files that together have given rows and no others. So a compaction is recognized.
+class StoredFileRuns {
+ public:
+  // Returns a checksum of a file's rows in any order, which is additive across files, or 0 if it is unknown.
+  using ChecksumGetter = std::uint64_t (proto::PartitionFile::*)() const;
+
+  StoredFileRuns(const std::vector<const PartitionState*>& partitions, ChecksumGetter get_checksum);
+
+  // Both return the partitions of the files that have the argument's rows, or none.
+  [[nodiscard]] std::vector<const PartitionState*> find_partitions(const proto::PartitionFile& file) const;
+  [[nodiscard]] std::vector<const PartitionState*> find_partitions(const proto::CatalogPartition& put) const;
+
+ private:
+  // A sum of checksums, and a row count.
+  using RowSum = std::pair<std::uint64_t, std::uint64_t>;
+
+  [[nodiscard]] RowSum add_file(RowSum sum, const proto::PartitionFile& file) const;
+  [[nodiscard]] std::vector<const PartitionState*> find_run(RowSum expected) const;
+
+  ChecksumGetter get_checksum_;
+  // The partition of each file with rows.
+  std::vector<const PartitionState*> owners_;
+  // Element i is the sum of the first i of those files, so the row counts ascend.
+  std::vector<RowSum> prefix_sums_{RowSum{}};
+};
 
 // Whether the put's name has had its rows in a partition that no purge has covered.
 [[nodiscard]] bool has_unpurged_rows(const SiteState& site, const MatchedPut& put);
