@@ -74,6 +74,7 @@ proto::SiteStatus run_command(const std::vector<std::string>& arguments, const p
 }  // namespace
 
 proto::SiteStatus OperationRunner::poll_operation(const proto::SiteOperation& operation) {
+  if (operation.kind() == proto::OPERATION_KIND_INGEST && !operation.is_cancelled()) check_store_();
   Runtime& runtime = get_system_runtime();
   std::shared_ptr<Attempt> attempt;  // Outlives the lock.
   std::unique_lock lock(mutex_);

@@ -4,6 +4,7 @@
 
 #include <atomic>
 #include <condition_variable>
+#include <functional>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -22,12 +23,14 @@ namespace coreset {
 class OperationRunner {
  public:
   // The program of `arguments` reads a SiteOperation from standard input, and writes a SiteStatus to standard output.
-  OperationRunner(std::vector<std::string> arguments, Milliseconds min_stall_timeout)
-      : arguments_(std::move(arguments)), min_stall_timeout_(min_stall_timeout) {}
+  // `check_store` throws if the node cannot store an ingest.
+  OperationRunner(std::vector<std::string> arguments, Milliseconds min_stall_timeout, std::function<void()> check_store)
+      : arguments_(std::move(arguments)), min_stall_timeout_(min_stall_timeout), check_store_(std::move(check_store)) {}
 
   // Starts the command unless it is known, and waits for its end for at most wait_ms. The call after a transient
   // failure starts another attempt. A process that has used no CPU time for the operation's site_timeout_seconds, and
-  // for min_stall_timeout, is terminated and fails with kDeadlineExceeded.
+  // for min_stall_timeout, is terminated and fails with kDeadlineExceeded. For an ingest it throws as check_store does,
+  // so that the node is unreachable and another holder takes over.
   [[nodiscard]] proto::SiteStatus poll_operation(const proto::SiteOperation& operation);
 
   // Stops and forgets the operations that no request has named for an hour.
@@ -50,6 +53,7 @@ class OperationRunner {
 
   const std::vector<std::string> arguments_;
   const Milliseconds min_stall_timeout_;
+  const std::function<void()> check_store_;
   std::mutex mutex_;
   std::condition_variable ended_;
   // Last, since the threads use the other members. A running thread needs mutex_, so never join one under it.

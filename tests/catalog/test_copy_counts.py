@@ -2,6 +2,7 @@
 
 import shutil
 import subprocess
+from contextlib import suppress
 
 import numpy as np
 import pytest
@@ -126,6 +127,51 @@ def test_a_replica_at_an_assigned_holder_is_never_surplus(fleet):
     # One entry evicts all surplus holders.
     wait_until(lambda: Z not in fleet.list_holders(A)["1"])
     assert fleet.list_holders(A) == {"1": [A, B]}
+
+
+def test_a_replica_stays_manual_after_its_repair(fleet):
+    fleet.ingest_rows(A, make_rows(100), partition="1")
+    path = fleet.save_rows("replica")
+    fleet.ingest_rows(B, path, partition="1", replica_of=A, register=True)
+    fleet.set_copy_count(3)
+    path.unlink()
+    wait_until(lambda: list(fleet.get_disk(B).rglob("*.rows")))
+    fleet.set_copy_count(3)
+    fleet.set_copy_count(1)
+    wait_until(lambda: Z not in fleet.list_holders(A)["1"])
+    assert fleet.list_holders(A) == {"1": [A, B]}
+
+
+def test_the_first_copy_count_does_not_count_a_file_that_was_lost_before(fleet):
+    fleet.ingest_rows(A, make_rows(100), partition="1")
+    path = fleet.save_rows("replica")
+    fleet.ingest_rows(B, path, partition="1", replica_of=A, register=True)
+    # The nodes then confirm their disks in every probe.
+    wait_until(lambda: "up, but " not in fleet.run_command("nodes"))
+    path.unlink()
+    fleet.set_copy_count(2)
+    assert list(fleet.get_disk(B).rglob("*.rows"))
+
+
+def test_an_ingest_moves_to_another_holder_if_the_disk_fails_under_a_running_daemon(fleet):
+    fleet.ingest_rows(A, make_rows(100), partition="1")
+    fleet.set_copy_count(3)
+    disk, link = fleet.get_disk(A), fleet.directory / "link"
+    link.symlink_to(fleet.directory / "volume" / "store")
+
+    def replace_disk():
+        """Fails if the daemon creates the directory again in between."""
+        shutil.rmtree(disk, ignore_errors=True)
+        with suppress(IsADirectoryError):
+            return link.rename(disk)
+
+    wait_until(replace_disk)
+    (fleet.input_root / A).mkdir(parents=True)
+    np.save(fleet.input_root / A / "rows.npy", make_rows(50, seed=1))
+    operation = fleet.client.ingest_files(f"{fleet.input_root}/{{site}}/rows.npy", sites=[A], partition="2")
+    (site,) = fleet.finish_operation(operation)["sites"]
+    assert site["holder"] in (B, Z)
+    assert site["added_row_count"] == 50
 
 
 def test_adding_a_backup_to_a_directory_keeps_the_last_copy_of_another_site(fleet, tmp_path):

@@ -77,6 +77,25 @@ def test_a_copy_of_a_registered_object_outlives_it(s3_server, s3_proxy, prefix_u
         assert store.client.fetch_report(store.run_job())["digest"] == digest
 
 
+def test_throttling_does_not_replace_a_registered_object_by_a_stored_copy(s3_server, s3_proxy, prefix_uri):
+    with coreset.LocalCluster(site_count=2, region_count=1, thread_count=2, input_roots=[prefix_uri]) as cluster:
+        store = Store(cluster, s3_server, s3_proxy, prefix_uri)
+        store.write_day(1)
+        store.ingest_everywhere()
+        store.client.set_copies(2)
+        wait_until(lambda: store.client.get_copies()["missing_copy_count"] == 0)
+
+        def list_own_row_files():
+            paths = store.config_path.parent.rglob("*.rows")
+            return [path for path in paths if not path.parent.parent.name.startswith("replica-")]
+
+        s3_proxy.choose_fault = lambda request: "throttle"
+        wait_until(lambda: store.client.get_copies()["missing_copy_count"] > 0 or list_own_row_files())
+        s3_proxy.choose_fault = lambda request: None
+        wait_until(lambda: store.client.get_copies()["missing_copy_count"] == 0)
+        assert not list_own_row_files()
+
+
 def test_nights_read_each_object_once_and_export_to_the_store(store, tmp_path):
     store.write_day(1)
     assert store.ingest_everywhere()["added_row_count"] == 400

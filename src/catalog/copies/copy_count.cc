@@ -55,9 +55,10 @@ const PartitionCopy* find_counted_copy(const SiteState& site, const PartitionSta
 }
 
 std::size_t count_missing_copies(const SiteState& site, const PartitionState& partition, std::uint32_t copy_count,
-                                 const CopyNodes& nodes) {
+                                 const CopyNodes& nodes, std::uint64_t copy_start_index) {
   const std::size_t count = std::ranges::count_if(site.holders | std::views::keys, [&](const std::string& name) {
-    return find_counted_copy(site, partition, name, nodes) != nullptr;
+    const PartitionCopy* copy = find_counted_copy(site, partition, name, nodes);
+    return copy != nullptr && std::max(copy->present_index, site.holders.at(name).confirmed_index) >= copy_start_index;
   });
   return copy_count - std::min<std::size_t>(copy_count, count);
 }

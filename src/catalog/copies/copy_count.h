@@ -45,8 +45,10 @@ using CopyNodes = std::map<std::string, CopyNode, std::less<>>;
 [[nodiscard]] const PartitionCopy* find_counted_copy(const SiteState& site, const PartitionState& partition,
                                                      std::string_view holder, const CopyNodes& nodes);
 
-// Returns copy_count minus the partition's counted copies, or 0.
+// Returns copy_count minus the partition's counted copies, or 0. No holder has checked its files before
+// `copy_start_index`, so an earlier copy is missing until its holder has synchronized.
 [[nodiscard]] std::size_t count_missing_copies(const SiteState& site, const PartitionState& partition,
-                                               std::uint32_t copy_count, const CopyNodes& nodes);
+                                               std::uint32_t copy_count, const CopyNodes& nodes,
+                                               std::uint64_t copy_start_index = 0);
 
 }  // namespace coreset

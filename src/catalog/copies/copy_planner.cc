@@ -67,7 +67,8 @@ class SitePlanner {
       const auto held_count = std::ranges::count_if(partitions_, [&](const PartitionState* partition) {
         return find_undamaged_copy(*partition, name) != nullptr;
       });
-      if (holder.is_assigned || held_count > 0) ranks.emplace_back(holder.is_assigned, -held_count, name);
+      // A replica with only damaged copies is repaired without an assignment, which would make it evictable.
+      if (holder.is_assigned || site_.has_live_copy(name)) ranks.emplace_back(holder.is_assigned, -held_count, name);
     }
     std::ranges::sort(ranks);
     std::vector<std::string> holders;

@@ -65,6 +65,8 @@ SiteState& CatalogState::open_site(const std::string& dataset, const std::string
 
 void CatalogState::apply_dataset_change(const proto::DatasetChange& change) {
   DatasetCatalog& dataset = datasets_[change.dataset()];
+  if (dataset.copy_settings.copy_count() == 0 && change.copy_settings().copy_count() > 0)
+    dataset.copy_start_index = index_;
   dataset.copy_settings = change.copy_settings();
   if (change.is_deletion()) dataset.series.clear();
   for (auto& [name, site] : dataset.sites) {

@@ -60,6 +60,8 @@ struct DatasetCatalog {
   // The IDs of each series' jobs, in the order of their first pins.
   std::map<std::string, std::vector<std::string>, std::less<>> series;
   proto::CopySettings copy_settings;
+  // Of the last entry that raised copy_count from 0.
+  std::uint64_t copy_start_index = 0;
   // By the index of its entry.
   std::map<std::uint64_t, proto::DatasetCommand> commands;
   TableHistory table_history;

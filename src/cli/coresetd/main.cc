@@ -73,7 +73,8 @@ void run_site(ClusterConfig config, const std::filesystem::path& config_path, co
   try_create_daemon_marker(store);
   OperationRunner operations({std::filesystem::read_symlink("/proc/self/exe").replace_filename("coreset"),
                               "site-operation", "--config=" + config_path.string(), "--site=" + node.name},
-                             config.limits.progress_timeout);
+                             config.limits.progress_timeout,
+                             [&store, directory = node.directory] { check_store_writable(store, directory); });
   const CatalogClientFactory open_catalog = make_node_catalog_factory(config_path, node.name);
   Scrubber scrubber(store, get_system_runtime(), open_catalog);
   SiteService service(store, get_system_runtime(), open_catalog, &operations, &scrubber);

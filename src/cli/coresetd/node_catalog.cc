@@ -1,6 +1,7 @@
 #include "cli/coresetd/node_catalog.h"
 
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <optional>
@@ -49,6 +50,12 @@ void try_create_daemon_marker(SegmentStore& store) {
   } catch (const Error& error) {
     spdlog::error("cannot open the store: {}", error.what());
   }
+}
+
+void check_store_writable(const SegmentStore& store, const std::filesystem::path& directory) {
+  if (::access(directory.c_str(), W_OK) == 0 && store.has_daemon_marker()) return;
+  throw Error(ErrorCode::kUnavailable, "site={} cannot write directory={}, or has not yet opened it; check its disk",
+              store.get_site(), directory.string());
 }
 
 StoreSynchronizer::StoreSynchronizer(SegmentStore& store, std::filesystem::path config_path)

@@ -20,6 +20,10 @@ void import_node_directory(const std::filesystem::path& config_path, const std::
 // Marks the store as this daemon's. Only logs a failure, since jobs and purges work on a full disk.
 void try_create_daemon_marker(SegmentStore& store);
 
+// Throws kUnavailable if the store's `directory` is gone, is not yet opened, or rejects writes, as after a read-only
+// remount.
+void check_store_writable(const SegmentStore& store, const std::filesystem::path& directory);
+
 // Synchronizes all of the store's datasets, with retries, and again whenever its disk is replaced or returns.
 class StoreSynchronizer {
  public:

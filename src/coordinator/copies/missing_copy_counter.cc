@@ -8,7 +8,9 @@ namespace coreset {
 
 MissingCopyCounter::MissingCopyCounter(const ClusterConfig& config, const DatasetCatalog& catalog,
                                        const NodeMonitor& monitor)
-    : copy_count_(catalog.copy_settings.copy_count()), sites_(locate_sites(config, catalog)) {
+    : copy_count_(catalog.copy_settings.copy_count()),
+      copy_start_index_(catalog.copy_start_index),
+      sites_(locate_sites(config, catalog)) {
   for (const RegionConfig& region : config.regions)
     nodes_[&region] = monitor.describe_nodes(region, catalog.copy_settings);
 }
@@ -20,7 +22,7 @@ const CopyNodes& MissingCopyCounter::get_nodes(const SiteState& site) const {
 }
 
 std::size_t MissingCopyCounter::count_copies(const SiteState& site, const PartitionState& partition) const {
-  return copy_count_ == 0 ? 0 : count_missing_copies(site, partition, copy_count_, get_nodes(site));
+  return copy_count_ == 0 ? 0 : count_missing_copies(site, partition, copy_count_, get_nodes(site), copy_start_index_);
 }
 
 std::size_t MissingCopyCounter::count_copies(const SiteState& site) const {
@@ -41,7 +43,7 @@ std::vector<std::string> MissingCopyCounter::list_holders(const SiteState& site,
 
 std::string MissingCopyCounter::describe_lost_partition(const SiteState& site) const {
   for (const PartitionState* partition : list_retained_partitions(site)) {
-    if (count_copies(site, *partition) < copy_count_) continue;
+    if (count_missing_copies(site, *partition, copy_count_, get_nodes(site)) < copy_count_) continue;
     return fmt::format("no node that is up has an undamaged copy of partition={}; start its holder, or {}",
                        partition->get_name(),
                        partition->is_current() ? "ingest it again" : "delete the jobs that pin its earlier rows");

@@ -32,6 +32,7 @@ class MissingCopyCounter {
   [[nodiscard]] const CopyNodes& get_nodes(const SiteState& site) const;
 
   std::uint32_t copy_count_;
+  std::uint64_t copy_start_index_;
   SiteRegions sites_;
   std::map<const RegionConfig*, CopyNodes> nodes_;
 };

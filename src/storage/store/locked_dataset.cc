@@ -11,6 +11,7 @@
 #include "base/error.h"
 #include "storage/partitions/object_files.h"
 #include "storage/partitions/partition_entry.h"
+#include "storage/store/lost_objects.h"
 
 namespace coreset {
 namespace {
@@ -22,6 +23,13 @@ bool is_refusal(const Error& error) {
   constexpr std::array kCodes{ErrorCode::kInvalidArgument, ErrorCode::kNotFound, ErrorCode::kConflict,
                               ErrorCode::kDataLoss, ErrorCode::kPermissionDenied};
   return std::ranges::contains(kCodes, error.get_code());
+}
+
+void report_lost_objects(const StoreContext& context, const proto::CatalogReply& reply, CatalogClient& catalog) {
+  proto::CatalogRequest request;
+  for (const std::uint64_t object_id : list_objects_with_lost_files(context, reply.live_objects()))
+    request.mutable_listing()->add_damaged_object_ids(object_id);
+  if (request.has_listing()) catalog.send_request(request);
 }
 
 }  // namespace
@@ -175,6 +183,9 @@ void LockedDataset::apply_reply(proto::CatalogReply reply, bool waits_for_confir
   if (!first_index_) first_index_ = reply.position().index();
   for (reply_ = std::move(reply);; reply_ = catalog_.send_request(list_disk())) {
     delete_dead_files();
+    // No scan has covered these files, and their copies count as soon as the settings are confirmed.
+    if (reply_.has_copy_settings() && !(stored_view_ && stored_view_->has_copy_settings()))
+      report_lost_objects(context_, reply_, catalog_);
     try {
       update_view(false);
     } catch (const Error& error) {

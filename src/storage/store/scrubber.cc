@@ -4,14 +4,15 @@
 
 #include <algorithm>
 #include <boost/scope/scope_exit.hpp>
+#include <exception>
 #include <ranges>
 
 #include "base/hash.h"
 #include "base/object_uri.h"
 #include "storage/partitions/decoded_file.h"
-#include "storage/partitions/new_object.h"
 #include "storage/partitions/object_files.h"
 #include "storage/partitions/object_sender.h"
+#include "storage/store/lost_objects.h"
 
 namespace coreset {
 namespace {
@@ -57,6 +58,7 @@ std::int64_t count_remote_files(const RegisteredFiles& files) {
 }
 
 // Reads the header only to set `registered_files`, if that is unset. The checksum is 0 if a file is inaccessible.
+// Throws an error that does not indicate damage.
 ObjectStatus read_object_status(const DatasetDirectory& directory, std::uint64_t object_id,
                                 const std::vector<std::filesystem::path>& paths, RegisteredFiles& registered_files) {
   ObjectStatus status;
@@ -64,6 +66,7 @@ ObjectStatus read_object_status(const DatasetDirectory& directory, std::uint64_t
     status.checksum += compute_checksum(fmt::format("{} {} {}", file.size_bytes, file.inode, file.change_time_ns));
     report_progress();
   };
+  bool reads_object_store = false;
   try {
     std::int64_t header_time_ns = 0;
     std::int64_t max_time_ns = 0;
@@ -80,29 +83,16 @@ ObjectStatus read_object_status(const DatasetDirectory& directory, std::uint64_t
       status.is_as_written = max_time_ns == header_time_ns && has_expected_files(header.entry().layout(), paths);
     }
     for (const proto::SourceFile& source : *registered_files) {
+      reads_object_store = is_object_uri(source.path());
       const FileStatus file = read_registered_status(directory.get_file_system(), source);
       add_status(file);
       status.is_as_written &= file == get_recorded_status(source);
     }
     return status;
   } catch (const Error& error) {
-    if (error.get_code() == ErrorCode::kCancelled) throw;
+    if (!indicates_damage(error, reads_object_store)) throw;
     return {};
   }
-}
-
-// Omits those that are known to be damaged.
-std::set<std::uint64_t> list_objects_with_lost_files(const StoreContext& context, const proto::SiteView& view) {
-  std::set<std::uint64_t> object_ids;
-  for (const proto::LiveObject& live : view.live_objects()) {
-    const auto check_files = [&] {
-      const proto::ObjectHeader header = read_object_header(context.directory, live.object_id());
-      Snapshot(context, {}, header.schema(), {&header.entry()}).check_files();
-    };
-    if (!live.is_superseded() && !live.is_damaged() && !completes_without_data_loss(check_files))
-      object_ids.insert(live.object_id());
-  }
-  return object_ids;
 }
 
 // The ID spreads the objects over the period, without stored state.
@@ -112,7 +102,8 @@ std::int64_t count_periods(std::uint64_t object_id, Milliseconds unix_time) {
 
 }  // namespace
 
-bool Scrubber::is_object_damaged(const StoreContext& context, std::uint64_t object_id, double mib_per_second) {
+bool Scrubber::is_object_damaged(const StoreContext& context, std::uint64_t object_id, bool reads_object_store,
+                                 double mib_per_second) {
   try {
     ObjectSender sender(context, {object_id});
     for (proto::CopyChunk chunk; sender.read_chunk(chunk);) {
@@ -120,7 +111,7 @@ bool Scrubber::is_object_damaged(const StoreContext& context, std::uint64_t obje
     }
     return false;
   } catch (const Error& error) {
-    if (error.get_code() == ErrorCode::kCancelled || error.get_code() == ErrorCode::kResourceExhausted) throw;
+    if (!indicates_damage(error, reads_object_store)) throw;
     spdlog::warn("object_id={:016x} of site={} in dataset={:?} is unreadable: {}", object_id, context.site,
                  context.dataset, error.what());
     return true;
@@ -143,7 +134,10 @@ void Scrubber::scan_object(const StoreContext& context, const proto::SiteView& v
   if (is_requested || (is_new ? !status.is_as_written : status.checksum != object.status_checksum) ||
       count_periods(object_id, now) != count_periods(object_id, object.verification_unix_time) ||
       (live.is_damaged() && now >= object.verification_unix_time + object.retry_delay)) {
-    const bool is_damaged = is_object_damaged(context, object_id, view.copy_settings().mib_per_second());
+    // A checksum of 0 means that a file has already failed.
+    const bool reads_object_store = status.checksum != 0 && count_remote_files(object.registered_files) > 0;
+    const bool is_damaged =
+        is_object_damaged(context, object_id, reads_object_store, view.copy_settings().mib_per_second());
     object.verification_unix_time = now;
     object.retry_delay = is_damaged ? std::max(2 * object.retry_delay, kScanInterval) : Milliseconds(0);
     object.is_damaged = is_damaged;
@@ -163,21 +157,39 @@ bool Scrubber::scan_dataset(const HeldDataset& held, bool is_requested, DatasetS
   const std::uint64_t watermark_index = view ? view->watermark().index() : 0;
   state.needs_synchronization |=
       watermark_index < std::exchange(state.watermark_index, watermark_index) || !view || is_requested;
+  // An object that cannot be checked delays neither the local ones nor their report.
+  std::exception_ptr failure;
   if (view) {
     DatasetListing listing = context.directory.list_files();
     // A job may be waiting, so it is not delayed by reading the other objects.
     const std::set<std::uint64_t> suspect_ids =
-        is_requested ? list_objects_with_lost_files(context, *view) : std::set<std::uint64_t>();
+        is_requested ? list_objects_with_lost_files(context, view->live_objects()) : std::set<std::uint64_t>();
     std::set<std::uint64_t> object_ids;
     for (const proto::LiveObject& live : view->live_objects()) {
       if (live.is_superseded()) continue;
       object_ids.insert(live.object_id());
-      scan_object(context, *view, live, listing.objects[live.object_id()],
-                  suspect_ids.empty() ? is_requested : suspect_ids.contains(live.object_id()), state);
+      if (suspect_ids.empty() ? is_requested : suspect_ids.contains(live.object_id()))
+        state.requested_object_ids.insert(live.object_id());
+      // Each request to an unavailable object store retries for seconds, and the node's error must not wait for all.
+      const auto known = state.objects.find(live.object_id());
+      if (failure && known != state.objects.end() && count_remote_files(known->second.registered_files) > 0) continue;
+      try {
+        scan_object(context, *view, live, listing.objects[live.object_id()],
+                    state.requested_object_ids.contains(live.object_id()), state);
+        state.requested_object_ids.erase(live.object_id());
+      } catch (const Error& error) {
+        if (error.get_code() == ErrorCode::kCancelled) throw;
+        failure = std::current_exception();
+      }
     }
     std::erase_if(state.objects, [&](const auto& entry) { return !object_ids.contains(entry.first); });
   }
-  if (!state.needs_synchronization) return true;
+  if (state.needs_synchronization) report_results(context, state);
+  if (failure) std::rethrow_exception(failure);
+  return true;
+}
+
+void Scrubber::report_results(const StoreContext& context, DatasetState& state) {
   proto::CatalogRequest results;
   for (const auto& [object_id, object] : state.objects) {
     if (object.is_damaged == true) results.mutable_listing()->add_damaged_object_ids(object_id);
@@ -185,11 +197,11 @@ bool Scrubber::scan_dataset(const HeldDataset& held, bool is_requested, DatasetS
   }
   context.directory.create_if_new();
   std::unique_ptr<FileLock> lock = context.directory.try_lock_writer();
-  const std::unique_ptr<CatalogClient> catalog = open_catalog_(held.dataset, held.site);
+  const std::unique_ptr<CatalogClient> catalog = open_catalog_(context.dataset, context.site);
   if (!lock) {
     // An ingest can hold the lock for hours, and a report of damage needs none.
     if (!results.listing().damaged_object_ids().empty()) catalog->send_request(results);
-    return true;
+    return;
   }
   LockedDataset(context, std::move(lock), *catalog).synchronize(results);
   for (auto& [object_id, object] : state.objects) {
@@ -197,7 +209,6 @@ bool Scrubber::scan_dataset(const HeldDataset& held, bool is_requested, DatasetS
     object.is_reported_unreadable = false;
   }
   state.needs_synchronization = false;
-  return true;
 }
 
 void Scrubber::report_unreadable_objects(const HeldDataset& held, DatasetState& state) {

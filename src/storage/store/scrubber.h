@@ -60,17 +60,21 @@ class Scrubber {
   };
   struct DatasetState {
     std::map<std::uint64_t, ObjectState> objects;
+    // Their requested verification has no result yet.
+    std::set<std::uint64_t> requested_object_ids;
     // Of the view. It falls if the disk is replaced by a backup.
     std::uint64_t watermark_index = 0;
     bool needs_synchronization = false;
   };
 
-  // Returns false if the dataset no longer needs scans. Throws if it cannot report what it has found.
+  // Returns false if the dataset no longer needs scans. Throws if it cannot check an object, or report its results.
   bool scan_dataset(const HeldDataset& held, bool is_requested, DatasetState& state);
+  void report_results(const StoreContext& context, DatasetState& state);
   void report_unreadable_objects(const HeldDataset& held, DatasetState& state);
   void scan_object(const StoreContext& context, const proto::SiteView& view, const proto::LiveObject& live,
                    const std::vector<std::filesystem::path>& paths, bool is_requested, DatasetState& state);
-  [[nodiscard]] bool is_object_damaged(const StoreContext& context, std::uint64_t object_id, double mib_per_second);
+  [[nodiscard]] bool is_object_damaged(const StoreContext& context, std::uint64_t object_id, bool reads_object_store,
+                                       double mib_per_second);
 
   const SegmentStore& store_;
   Runtime& runtime_;
