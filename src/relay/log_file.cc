@@ -111,7 +111,8 @@ ReplicaState LogFile::load_state() {
     if (file_->get_status().size_bytes >= sizeof(FileHeader)) header = read_header<FileHeader>(*file_, 0);
     const bool is_header_valid = header.magic == kMagic && header.checksum == compute_header_checksum(header);
     if (is_header_valid && header.version > kFormatVersion) {
-      throw Error(ErrorCode::kConflict, "cannot read {}: format_version={}, expected at most {}; run the release that wrote it",
+      throw Error(ErrorCode::kConflict,
+                  "cannot read {}: format_version={}, expected at most {}; run the release that wrote it",
                   path_.string(), header.version, kFormatVersion);
     }
     end_ = read_records(*file_, state);

@@ -222,3 +222,12 @@
 | [2564](2564-rules-forgot-that-late-rows-belong-to-their-day.md) | Several rules forgot that late rows belong to their day |
 | [2565](2565-a-stored-name-became-late-rows.md) | A stored partition became the late rows of another |
 | [2566](2566-adopting-a-copy-undid-a-drop.md) | Adopting an automatic copy undid a drop |
+| [2640](2640-a-repeated-retirement-erased-a-newer-dataset.md) | A repeated retirement erased a newer dataset |
+| [2641](2641-a-tables-retry-removed-a-later-ingest.md) | A table's retry removed a later ingest |
+| [2642](2642-a-compacted-file-beside-a-new-one-counted-twice.md) | A compacted file beside a new one counted twice |
+| [2643](2643-the-late-row-recipe-refused-a-second-batch.md) | The recipe for late rows refused a second batch |
+| [2644](2644-an-interrupted-adoption-deleted-a-copy.md) | An interrupted adoption deleted a copy |
+| [2650](2650-first-copy-count-counted-a-lost-file.md) | The first copy count counted a file that was lost long before |
+| [2651](2651-failed-disk-stopped-the-nightly-ingest.md) | A failed disk under a running daemon stopped the nightly ingest |
+| [2652](2652-throttling-counted-as-damage.md) | An object store's throttling counted as damage |
+| [2653](2653-repaired-replica-became-evictable.md) | A manual replica became evictable through its repair |

@@ -22,3 +22,4 @@
 | [2505](2505-no-results-without-a-recovery-quorum.md) | A new leader serves no results without a recovery quorum |
 | [2533](2533-the-catalog-orders-a-tables-ingests.md) | The catalog orders a table's ingests |
 | [2548](2548-a-copy-counts-while-its-holder-confirms-it.md) | A copy counts while its holder confirms it |
+| [2654](2654-a-substitute-cannot-confirm-empty-input.md) | A substitute cannot confirm that a site has no rows |

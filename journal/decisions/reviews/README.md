@@ -16,3 +16,4 @@
 | [0360](0360-sanitizers-and-fuzzers.md) | Sanitizers and fuzzers after the redesign | |
 | [0370](0370-one-host-measurements.md) | Measurements on one host | |
 | [2260](2260-review-of-test-changes-again.md) | Review of changes to existing tests, a second time | |
+| [2515](2515-promises-of-the-new-parts.md) | The promises of copies, connectors and dataset commands |
