@@ -540,13 +540,12 @@ TEST_F(CatalogLeaderTest, KeepsAnAdoptedObjectThatNeedsAnotherName) {
   proto::PartitionPut& put = *command.add_puts();
   *put.mutable_partition() = make_test_partition(base.next_append_name(), {"xy"});
   put.set_object_id(++last_identifier_);
-  std::set<ObjectId>& objects = disks_[{replica.site, replica.holder}].objects;
-  objects.insert(put.object_id());
+  disks_[{replica.site, replica.holder}].objects.insert(put.object_id());
 
   const proto::CatalogReply reply = send_request(replica, request);
   EXPECT_EQ(reply.outcome().required_name(), "+00000001");
-  EXPECT_THAT(reply.dead_objects(), IsEmpty());
-  EXPECT_THAT(objects, ElementsAre(put.object_id()));
+  // An abort is final, so the object must stay undecided.
+  EXPECT_FALSE(leader_.read_state()->find_site("d", "s")->objects.contains(put.object_id()));
 }
 
 }  // namespace
