@@ -36,5 +36,7 @@ def test_second_night_sends_no_initial_centers_unless_the_relays_have_restarted(
     assert second["solver"]["is_warm_start_kept"]
     # Both jobs send their solution from scratch. All centers take about 5 bits a value.
     steps = ("sample", "coreset", "refine")
+    # That solution and both refinements take about 9 bits a value.
+    assert count_downstream_bytes(second, *steps) < K * DIMENSION * 11 / 8
     assert count_downstream_bytes(restarted, *steps) - count_downstream_bytes(second, *steps) > K * DIMENSION * 5 / 8
     assert restarted["digest"] == second["digest"]

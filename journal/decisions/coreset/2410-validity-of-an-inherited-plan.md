@@ -23,7 +23,7 @@ Rows that arrive raise the sample's size, which the growth limits catch. That le
    If less weight than one sample's is exposed, losing all of it changes the cost by X·L, which gives the minimum in the rule. A cell that is certain to reach the coreset has X = 0.
 
 With both, the sample is good enough for the estimate to be trusted, and the estimate decides. It uses tonight's explained share, the one other input that a plan used to freeze.
-Last, rescaling must not undo this. A cell that is not live keeps its certain rows' weights, and bug 2403 added a limit for the other cells.
+Last, rescaling must not undo this. A cell that is not live keeps its certain rows' weights, and bugs 2403 and 2411 added a limit on every cell's factors.
 
 ## Not proved
 

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <limits>
 #include <ranges>
+#include <utility>
 #include <vector>
 
 #include "algorithm/clusters/compact_totals.h"
@@ -28,7 +29,7 @@ constexpr double kCoreCostRatio = 2;
 constexpr double kMaxCellShortfall = 3;
 // The same for the cost rate. Within this factor, the sample still has the rows that the error estimate depends on.
 constexpr double kMaxCostShortfall = 2;
-// The share of ε that a cell's factor may take from the cost of its certain rows, which have no sampling error.
+// The share of ε by which a cell's factors may change the cost of rows whose sampling error they do not estimate.
 constexpr double kMaxFactorErrorShare = 0.25;
 // A smaller share of a cell's weight is the rounding error of its sums.
 constexpr double kMinWeightShare = 0x1p-40;
@@ -51,21 +52,23 @@ std::vector<double> sum_cell_totals(std::span<const proto::PlanForecast> forecas
 }
 
 // The anchors' costs stand for the seeds', which a reservoir does not keep.
-std::vector<double> sum_core_weights(const Reservoir& reservoir, const RateTable& rates) {
-  std::vector<double> weights(rates.get_cell_count());
-  for (const auto [cell, weight, cost] : std::views::zip(reservoir.cells, reservoir.weights, reservoir.anchor_costs)) {
-    if (rates.get_cost_rate() * cost <= kCoreCostRatio * rates.get_cell_rate(cell)) weights.at(cell) += weight;
+void summarize_cells(const Reservoir& reservoir, const RateTable& rates, proto::PlanForecast& forecast) {
+  std::vector<double> core_weights(rates.get_cell_count());
+  std::vector<double> certain_costs(rates.get_cell_count());
+  std::vector<double> uncertain_costs(rates.get_cell_count());
+  for (const auto [cell, weight, cost, relative_variance] :
+       std::views::zip(reservoir.cells, reservoir.weights, reservoir.anchor_costs, reservoir.relative_variances)) {
+    const bool is_in_core = rates.get_cost_rate() * cost <= kCoreCostRatio * rates.get_cell_rate(cell);
+    if (is_in_core) core_weights.at(cell) += weight;
+    if (relative_variance == 0) {
+      certain_costs.at(cell) += weight * cost;
+    } else if (!is_in_core) {
+      uncertain_costs.at(cell) += weight * cost;
+    }
   }
-  return weights;
-}
-
-std::vector<double> sum_certain_costs(const Reservoir& reservoir, std::size_t cell_count) {
-  std::vector<double> costs(cell_count);
-  for (std::size_t row = 0; row < reservoir.weights.size(); ++row) {
-    if (reservoir.relative_variances[row] == 0)
-      costs.at(reservoir.cells[row]) += reservoir.weights[row] * reservoir.anchor_costs[row];
-  }
-  return costs;
+  forecast.set_core_weights(compress_cell_totals(std::move(core_weights)));
+  forecast.set_certain_costs(compress_cell_totals(std::move(certain_costs)));
+  forecast.set_uncertain_costs(compress_cell_totals(std::move(uncertain_costs)));
 }
 
 // A cell whose core has too few samples, and some of whose rows may be missing from the coreset.
@@ -105,10 +108,9 @@ proto::PlanForecast forecast_plan(const RegionSample& sample, const proto::Regio
   const CoresetSelector selector(reservoir, reservoir.weights, sample.anchors.get_row_count());
   *forecast.mutable_outcome() = selector.forecast_outcome(header);
   forecast.set_explained_share(estimate_explained_share(reservoir, sample.anchors, sample.inputs.setup));
-  forecast.set_core_weights(compress_cell_totals(sum_core_weights(reservoir, rates)));
   forecast.set_subsampled_weights(
       compress_cell_totals(selector.sum_subsampled_weights(header.plan(), rates.get_cell_count())));
-  forecast.set_certain_costs(compress_cell_totals(sum_certain_costs(reservoir, rates.get_cell_count())));
+  summarize_cells(reservoir, rates, forecast);
   return forecast;
 }
 
@@ -152,13 +154,27 @@ void check_cell_rates(const proto::JobSetup& job, const SamplingLog& log,
 }
 
 void check_cell_factors(const proto::ReservoirPlan& plan, std::span<const proto::PlanForecast> forecasts,
-                        const proto::CellFactors& factors) {
+                        const proto::CellFactors& factors, const std::set<std::size_t>& depleted_cells) {
   const double value_scale = compute_value_scale(plan.job().max_magnitude());
   const double min_centers_cost = plan.centers_cost() * value_scale * value_scale / kMaxCostShortfall;
-  const auto costs = sum_cell_totals(forecasts, &proto::PlanForecast::certain_costs, factors.cell_count());
-  for (const auto [factor, cost] : std::views::zip(decode_cell_factors(factors), costs)) {
-    if (std::abs(factor.certain - 1) * cost > kMaxFactorErrorShare * plan.job().epsilon() * (cost + min_centers_cost))
-      throw StalePlan(fmt::format("a cell would multiply the weights of distant rows by {:.3g}", factor.certain));
+  const std::vector<ByCertainty> decoded_factors = decode_cell_factors(factors);
+  const std::size_t cell_count = decoded_factors.size();
+  const auto certain_costs = sum_cell_totals(forecasts, &proto::PlanForecast::certain_costs, cell_count);
+  const auto uncertain_costs = sum_cell_totals(forecasts, &proto::PlanForecast::uncertain_costs, cell_count);
+  std::vector<double> costs(cell_count);
+  std::vector<double> cost_changes(cell_count);
+  for (std::size_t cell = 0; cell < cell_count; ++cell) {
+    // The errors of depleted cells' factors are biased and do not cancel, so these cells share one limit.
+    const std::size_t index = depleted_cells.contains(cell) ? *depleted_cells.begin() : cell;
+    costs[index] += certain_costs[cell] + uncertain_costs[cell];
+    cost_changes[index] += std::abs(decoded_factors[cell].certain - 1) * certain_costs[cell] +
+                           std::abs(decoded_factors[cell].uncertain - 1) * uncertain_costs[cell];
+  }
+  for (const auto [cost, cost_change] : std::views::zip(costs, cost_changes)) {
+    if (cost_change > kMaxFactorErrorShare * plan.job().epsilon() * (cost + min_centers_cost)) {
+      throw StalePlan(
+          fmt::format("cell factors would change the weights of distant rows by {:.1f}%", 100 * cost_change / cost));
+    }
   }
 }
 

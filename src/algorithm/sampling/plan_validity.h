@@ -1,5 +1,7 @@
 #pragma once
 
+#include <cstddef>
+#include <set>
 #include <span>
 
 #include "algorithm/plan/job_plan.h"
@@ -26,10 +28,10 @@ struct RegionSample;
 void check_cell_rates(const proto::JobSetup& job, const SamplingLog& log,
                       std::span<const proto::PlanForecast> forecasts, CellWeights& cells);
 
-// Checks that the cell `factors` barely change the cost of certain rows. A new plan gives a distant row its own cell,
-// whereas under an inherited one it can share the factor of heavy rows.
+// Checks that the cell `factors` barely change the cost of certain rows and of rows outside the core. A new plan gives
+// distant rows their own cell, whereas under an inherited one they share the sampling error of other rows' weight.
 void check_cell_factors(const proto::ReservoirPlan& plan, std::span<const proto::PlanForecast> forecasts,
-                        const proto::CellFactors& factors);
+                        const proto::CellFactors& factors, const std::set<std::size_t>& depleted_cells);
 
 // Checks the coreset's size and estimated error before any row is sent, with the anchors' cost for the centers'.
 // Both spans have one entry for each region with a reservoir.

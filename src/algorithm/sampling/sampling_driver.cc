@@ -166,7 +166,7 @@ class SamplingDriver {
     CellWeights cells = merge_cell_weights(summaries, plan.seed_count());
     check_cell_rates(job_, log_, outcome_.forecasts, cells);
     describe_reservoirs(summaries, sum, cells);
-    check_cell_factors(plan, outcome_.forecasts, outcome_.cell_factors);
+    check_cell_factors(plan, outcome_.forecasts, outcome_.cell_factors, cells.depleted_cells);
     return outcome_;
   }
 
