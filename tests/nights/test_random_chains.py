@@ -5,6 +5,7 @@ from dataclasses import dataclass, field
 import numpy as np
 import pytest
 
+from harness.evaluation import MAX_COST_RATIO
 from harness.product import DEFAULT_EPSILON
 from harness.random_chains import draw_chain, run_random_chain
 from harness.random_days import RandomDays
@@ -122,3 +123,10 @@ def test_explained_share_follows_the_rows_under_an_inherited_plan(tmp_path):
     shares = [night.report["accuracy"]["explained_share"] for night in nights]
     assert shares[0] + 0.05 < shares[1] < shares[2] - 0.05
     assert not all(night.is_inherited for night in nights)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="solutions from scratch differ by up to 1.2% here")
+def test_warm_job_costs_as_little_as_a_cold_job_that_finds_a_rare_local_optimum(tmp_path):
+    [night] = run_random_chain(draw_chain(2039), 1, tmp_path, threads=2)
+
+    assert night.cost_ratio <= MAX_COST_RATIO
