@@ -2,6 +2,7 @@
 #include <algorithm>
 #include <cctype>
 #include <cstddef>
+#include <map>
 #include <optional>
 #include <ranges>
 #include <set>
@@ -9,6 +10,7 @@
 #include <vector>
 
 #include "base/error.h"
+#include "base/partition_dates.h"
 #include "base/partition_digest.h"
 #include "base/partition_order.h"
 #include "base/partition_tokens.h"
@@ -67,6 +69,26 @@ bool has_form_of(std::string_view bound, std::string_view name, bool has_varying
   return std::ranges::none_of(left, &NameToken::is_number);
 }
 
+// A name's date and later fields without their separators, and the characters before them.
+struct DateDigits {
+  std::string prefix;
+  std::string digits;
+};
+
+DateDigits find_date_digits(std::string_view name) {
+  DateDigits date;
+  const std::vector<NameToken> tokens = list_tokens(name, false);
+  for (const auto& [index, token] : std::views::enumerate(tokens)) {
+    if (date.digits.empty() && !starts_with_date(std::span(tokens).subspan(index))) {
+      date.prefix +=
+          token.is_number() ? std::string(token.integer) : std::string(1, static_cast<char>(token.character));
+    } else if (token.is_number()) {
+      date.digits += fmt::format("{:0>2}", token.integer);
+    }
+  }
+  return date;
+}
+
 // Names without a digit have no form, and compare as bytes with every bound.
 void check_bound_form(Names names, std::string_view bound) {
   const std::vector numbered_names(std::from_range, names | std::views::filter(has_digit));
@@ -79,12 +101,19 @@ void check_bound_form(Names names, std::string_view bound) {
   const std::string first_letters = get_letters(numbered_names.front());
   const bool has_varying_words =
       std::ranges::any_of(numbered_names, [&](std::string_view name) { return get_letters(name) != first_letters; });
-  check_argument(
-      std::ranges::any_of(numbered_names,
-                          [&](std::string_view name) { return has_form_of(bound, name, has_varying_words); }),
-      "bound={:?} has another form than the partitions' names, such as {:?}; write it with their fields and "
-      "separators",
-      bound, std::ranges::max(numbered_names, is_partition_before));
+  const auto has_bound_form = [&](std::string_view name) { return has_form_of(bound, name, has_varying_words); };
+  // A few stray names must not admit a number that is no date, such as a Unix time, where the others have dates.
+  const bool has_date = !find_date_digits(bound).digits.empty();
+  const auto is_date_of_other_form = [&](std::string_view name) {
+    if (has_date || has_bound_form(name)) return false;
+    const DateDigits date = find_date_digits(name);
+    return !date.digits.empty() && bound.substr(0, bound.find_first_of(kDigits)) == date.prefix;
+  };
+  check_argument(std::ranges::count_if(numbered_names, has_bound_form) >
+                     std::ranges::count_if(numbered_names, is_date_of_other_form),
+                 "bound={:?} has another form than the partitions' names, such as {:?}; write it with their fields and "
+                 "separators",
+                 bound, std::ranges::max(numbered_names, is_partition_before));
 }
 
 // Returns the first number of `name` for which `is_match` holds, or a token without digits.
@@ -134,26 +163,6 @@ bool may_be_fractional_years(Names names) {
   return std::ranges::any_of(names, has_fractional_year) && have_consistent_fractions(names, has_one_point);
 }
 
-// A name's date and later fields without their separators, and the characters before them.
-struct DateDigits {
-  std::string prefix;
-  std::string digits;
-};
-
-DateDigits find_date_digits(std::string_view name) {
-  DateDigits date;
-  const std::vector<NameToken> tokens = list_tokens(name, false);
-  for (const auto& [index, token] : std::views::enumerate(tokens)) {
-    if (date.digits.empty() && !starts_with_date(std::span(tokens).subspan(index))) {
-      date.prefix +=
-          token.is_number() ? std::string(token.integer) : std::string(1, static_cast<char>(token.character));
-    } else if (token.is_number()) {
-      date.digits += fmt::format("{:0>2}", token.integer);
-    }
-  }
-  return date;
-}
-
 std::weak_ordering compare_dates_of_any_form(std::string_view name, std::string_view bound) {
   const DateDigits name_date = find_date_digits(name);
   const DateDigits bound_date = find_date_digits(bound);
@@ -193,6 +202,47 @@ std::optional<std::string_view> find_hexadecimal_prefix(Names names) {
   return prefix;
 }
 
+using NormalizedDates = std::map<std::string_view, NormalizedDate>;
+
+// Returns the valid dates among `names` for each order of day and month that explains the most names. Dates are taken
+// for chance, as among serial numbers, if as many other names of their sizes are none.
+std::map<DateFieldOrder, NormalizedDates> find_date_readings(Names names) {
+  std::map<DateFieldOrder, NormalizedDates> readings;
+  std::size_t max_date_count = 0;
+  for (const DateFieldOrder order : {DateFieldOrder::kDayFirst, DateFieldOrder::kMonthFirst}) {
+    NormalizedDates dates;
+    std::set<std::size_t> sizes;
+    for (const std::string_view name : names) {
+      if (std::optional date = normalize_date(name, order); date && date->is_valid) {
+        dates.emplace(name, std::move(*date));
+        sizes.insert(name.size());
+      }
+    }
+    const auto is_counterexample = [&](std::string_view name) {
+      return sizes.contains(name.size()) && has_digit(name) && !dates.contains(name);
+    };
+    if (std::ssize(dates) <= std::ranges::count_if(names, is_counterexample)) continue;
+    max_date_count = std::max(max_date_count, dates.size());
+    readings.emplace(order, std::move(dates));
+  }
+  std::erase_if(readings, [&](const auto& reading) { return reading.second.size() < max_date_count; });
+  return readings;
+}
+
+void check_bound_has_year(const NormalizedDates& dates, DateFieldOrder order, std::string_view bound) {
+  const auto& [first_name, first_date] = *dates.begin();
+  const bool has_several_years = std::ranges::any_of(dates | std::views::values, [&](const NormalizedDate& date) {
+    return date.trailing_year != first_date.trailing_year;
+  });
+  if (!has_several_years || bound.empty() || !has_form_of(bound, first_name, true)) return;
+  const std::optional<NormalizedDate> date = normalize_date(bound, order);
+  const auto is_before_bound = [&](std::string_view name) { return std::is_lt(compare_with_bound(name, bound)); };
+  const auto before_count = std::ranges::count_if(dates | std::views::keys, is_before_bound);
+  check_argument((date && !date->trailing_year.empty()) || before_count == 0 || before_count == std::ssize(dates),
+                 "bound={:?} has no year, but the partitions' names, such as {:?}, have several; write the whole date",
+                 bound, first_name);
+}
+
 }  // namespace
 
 void check_range_is_unambiguous(Names all_names, std::string_view first, std::string_view last) {
@@ -223,6 +273,17 @@ void check_range_is_unambiguous(Names all_names, std::string_view first, std::st
                 [&](std::string_view name) { return starts_like(name, first) && starts_like(name, last); });
   check_reading(other_names, compare_dates_of_any_form,
                 "its date has another form than the bounds; ingest it under a name of their form, or drop it by name");
+  for (const auto& [order, dates] : find_date_readings(names)) {
+    for (const std::string_view bound : {first, last}) check_bound_has_year(dates, order, bound);
+    check_reading(
+        std::vector(std::from_range, dates | std::views::keys),
+        [&](std::string_view name, std::string_view bound) {
+          const std::optional<NormalizedDate> date = normalize_date(bound, order);
+          return date ? compare_with_bound(dates.at(name).name, date->name) : compare_with_bound(name, bound);
+        },
+        "the names could be dates that do not sort by time; ingest with --partition names such as 2030-01-04, or drop "
+        "partitions by name");
+  }
   if (hexadecimal_prefix) {
     const bool is_padded =
         std::ranges::all_of(names, [&](std::string_view name) { return name.size() == names.front().size(); });
