@@ -1,11 +1,17 @@
 """The catalog's log orders operations among themselves, and against cancellations, restores and local commands."""
 
+import fcntl
+import signal
+import subprocess
+from contextlib import suppress
+
 import pyarrow.parquet as pq
 import pytest
 from fleet import Fleet, make_rows, write_table
 from site_operations import list_site_states, run_site_process
 
 import coreset
+from harness.product import build_command
 from polling import wait_until
 
 A, B, C = Fleet.SITES
@@ -180,10 +186,41 @@ def test_earlier_export_does_not_replace_a_later_one(fleet, rows, is_local):
     assert [other.name for other in path.parent.iterdir()] == [path.name]
 
 
+def try_acquire_lease(file):
+    """Makes other processes block when they open the file. Fails while one has it open."""
+    with suppress(BlockingIOError):
+        fcntl.fcntl(file, fcntl.F_SETSIG, signal.SIGURG)  # Unlike SIGIO, it is ignored.
+        fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+        return True
+    return False
+
+
+def test_paused_local_export_does_not_replace_a_later_one(fleet, rows):
+    for day in (1, 2):
+        ingest_day(fleet, day, rows)
+    job_id = fleet.finish_job(fleet.client.assign_labels(fleet.run_job()["job_id"]))["job_id"]
+    path = fleet.directory / "labels.parquet"
+    options = {"site": B, "output": path}
+    command = build_command("export-labels", job_id, config=fleet.config_path, **options)
+    with next(fleet.get_disk(B).rglob("*.labels")).open("rb") as labels:
+        wait_until(lambda: try_acquire_lease(labels))
+        with subprocess.Popen(command) as earlier:
+            try:
+                wait_until(lambda: fcntl.fcntl(labels, fcntl.F_GETLEASE) != fcntl.F_WRLCK)
+                earlier.send_signal(signal.SIGSTOP)
+                fcntl.fcntl(labels, fcntl.F_SETLEASE, fcntl.F_UNLCK)
+                fleet.run_command("export-labels", job_id, first_partition=DAY_2, **options)
+            finally:
+                earlier.send_signal(signal.SIGCONT)
+    assert (earlier.returncode, pq.read_table(path).num_rows) == (0, 100)
+    fleet.run_command("export-labels", job_id, **options)
+    assert pq.read_table(path).num_rows == 200
+
+
 def test_export_replaces_the_output_of_another_cluster(fleet):
     fleet.ingest_everywhere(10)
     job_id = fleet.finish_job(fleet.client.assign_labels(fleet.run_job()["job_id"]))["job_id"]
     path = write_table(fleet.output_root / f"{A}.parquet", label=make_rows(1)[0])
-    pq.write_table(pq.read_table(path).replace_schema_metadata({"coreset.export_order": "2000000 1 1"}), path)
+    pq.write_table(pq.read_table(path).replace_schema_metadata({"coreset.export_order": "2000000 1 1 0"}), path)
     fleet.finish_operation(fleet.client.export_labels(job_id, fleet.output_root / "{site}.parquet"))
     assert pq.read_table(path).num_rows == 10

@@ -126,7 +126,7 @@ LabelExportResult export_site_labels(const ExportOptions& options, const std::st
                                              encode_url_component(site), encode_url_component(options.site))));
   };
   const auto catalog = dependencies.open_catalog(request.dataset, site);
-  const ExportOrder order(*catalog, options.operation_index);
+  const ExportOrder order(*catalog, options.operation_index, options.output_path);
   request.metadata = order.encode_metadata();
   const std::string operation_target = fmt::format(
       "/v1/datasets/{}/sites/{}/holders/{}/operations/{}", encode_url_component(request.dataset),
@@ -134,7 +134,7 @@ LabelExportResult export_site_labels(const ExportOptions& options, const std::st
   dependencies.should_replace = [&] {
     // Throws if the operation was cancelled, or has ended while this host was frozen.
     if (!options.operation_id.empty()) std::ignore = client.send_bytes("GET", operation_target);
-    if (!order.has_later_export(options.output_path)) return true;
+    if (!order.has_later_export()) return true;
     spdlog::warn("keeping output={}, since an export that started later has written it", options.output_path.string());
     return false;
   };
