@@ -35,13 +35,16 @@ void OperationTable::create_table(Transaction& transaction) {
 // an operation that was running at the upgrade, until its first update.
 void OperationTable::insert_record(const proto::OperationRecord& record, std::int64_t expiry_unix_ms) {
   const std::string value = record.SerializeAsString();
-  database_.run_write_transaction([&](Transaction& transaction) {
+  const auto insert_row = [&](Transaction& transaction) {
     transaction.execute_deferred("DELETE FROM operations WHERE finish_unix_ms > 0 AND finish_unix_ms < $1",
                                  {expiry_unix_ms});
     transaction.execute_deferred(
         "INSERT INTO operations VALUES ($1, (SELECT COALESCE(MAX(sequence), 0) + 1 FROM operations), NULL, $2, $3, $4)",
         {record.operation_id(), record.submit_unix_ms(), compute_sql_checksum(value), SqlBytes{value}});
-  });
+  };
+  // A drop must work on a full disk, since it frees space.
+  const bool is_drop = record.kind() == proto::OPERATION_KIND_DROP;
+  database_.run_write_transaction(insert_row, is_drop ? Access::kReservedWrite : Access::kWrite);
 }
 
 void OperationTable::update_record(const proto::OperationRecord& record) {

@@ -43,6 +43,19 @@ def test_full_job_store_lets_jobs_be_cancelled_and_deleted(tmp_path, volume):
         assert [job["job_id"] for job in client.list_jobs()] == [waiting_job_id]
 
 
+def test_full_job_store_takes_a_drop_at_all_sites(tmp_path, volume):
+    with LogCluster(tmp_path, 1) as cluster:
+        cluster.stores["main"] = SqliteStore(volume / "jobs.sqlite")
+        cluster.start_nodes()
+        for name in ("monday", "tuesday"):
+            cluster.ingest_rows("site-0", name)
+        fill_volume(volume)
+        with pytest.raises(CommandError, match="job store"):
+            cluster.run_command("submit", k=2)
+        cluster.run_command("drop-partition", "--all-sites", "monday")
+        assert cluster.list_partitions() == {("site-0", "tuesday")}
+
+
 def start_relay_on_volume(cluster, volume):
     cluster.get_disk("relay-0").parent.mkdir()
     cluster.get_disk("relay-0").symlink_to(volume)
