@@ -121,6 +121,8 @@ DirectoryListing list_entries(const fs::path& directory) {
     check_argument(type != fs::file_type::not_found, "cannot read path={}: it is a broken symbolic link",
                    path.string());
     if (type != fs::file_type::directory) {
+      // Hadoop's shell renames such a file once it has copied it.
+      if (matches_pattern(path, "*._COPYING_")) refuse_unfinished_write(directory, "complete copy of a file", path);
       if (has_data_extension(path) || !matches_pattern(path, kCompanionFilePattern)) listing.files.push_back(path);
     } else if (matches_pattern(path, "_!(*=*)")) {
       check_holds_no_data_file(path, path);
@@ -141,15 +143,22 @@ void check_has_no_staging_directory(const fs::path& root, const fs::path& direct
   }
 }
 
-// `directory` is in the tree of `root`, whose data files are all empty.
+// Hadoop keeps the checksum of NAME in .NAME.crc.
+bool is_checksum_of_visible_file(const fs::path& path) {
+  return matches_pattern(path, ".[!.]*.crc") &&
+         is_input_present(get_parent_input(path) / path.stem().string().substr(1));
+}
+
+// `directory` is in the tree of `root`, whose data files have no rows.
 void check_has_no_open_file(const fs::path& root, const fs::path& directory) {
   for (const fs::path& path : list_readable_children(directory)) {
     if (is_input_directory(path)) {
       if (is_input_link(path) || matches_pattern(path, kToolEntryPattern)) continue;
       check_has_no_staging_directory(root, path);
       check_has_no_open_file(root, path);
-    } else if (matches_pattern(path, ".*") ? !matches_pattern(path, kPlaceholderFilePattern)
-                                           : has_data_extension(path)) {
+    } else if (matches_pattern(path, ".*")
+                   ? !matches_pattern(path, kPlaceholderFilePattern) && !is_checksum_of_visible_file(path)
+                   : has_data_extension(path) && is_empty_input(path)) {
       const auto has_marker = [&](const fs::path& table) { return has_success_marker(table, {&path, 1}); };
       if (std::ranges::none_of(list_table_roots(directory), has_marker))
         refuse_unfinished_write(root, "committed rows", path);
@@ -158,9 +167,22 @@ void check_has_no_open_file(const fs::path& root, const fs::path& directory) {
 }
 
 // No job waits for an input without rows, so nothing in it or in its table may show that rows are being written.
-void check_empty_input_is_finished(const fs::path& root) {
-  for (const fs::path& table : list_table_roots(root)) check_has_no_staging_directory(root, table);
-  check_has_no_open_file(root, root);
+// `finished_tables` saves listing a table once for each of its partitions.
+void check_empty_input_is_finished(const fs::path& root, std::span<const fs::path> files, const RowPredicate& has_rows,
+                                   std::set<fs::path>& finished_tables) {
+  try {
+    for (const fs::path& table : list_table_roots(root)) {
+      if (!finished_tables.contains(table)) check_has_no_staging_directory(root, table);
+      finished_tables.insert(table);
+    }
+    check_has_no_open_file(root, root);
+  } catch (const std::exception&) {
+    // The rows are counted last, so that an ingest opens no unchanged file of a finished table.
+    const auto has_no_rows = [&](const fs::path& file) {
+      return is_empty_input(file) || (has_rows && !has_rows(file));
+    };
+    if (std::ranges::all_of(files, has_no_rows)) throw;
+  }
 }
 
 // A table's new partition appears only when its write commits.
@@ -190,7 +212,6 @@ std::vector<fs::path> list_directory_tree(const fs::path& root, const fs::path& 
     for (const fs::path& entry : listing.files)
       is_input_link(entry) ? pending.push_back(entry) : pending.push_front(entry);
   }
-  if (std::ranges::all_of(files, is_empty_input)) check_empty_input_is_finished(root);
   std::ranges::sort(files, [](const fs::path& left, const fs::path& right) {
     return std::ranges::lexicographical_compare(left, right, precedes_naturally, &fs::path::native, &fs::path::native);
   });
@@ -232,16 +253,20 @@ DirectoryListing list_input_directory(const fs::path& directory) {
 }
 
 std::vector<std::vector<fs::path>> list_files_by_path(std::span<const fs::path> paths,
-                                                      const fs::path& excluded_directory) {
+                                                      const fs::path& excluded_directory,
+                                                      const RowPredicate& has_rows) {
   return translate_errors([&] {
     std::vector<std::vector<fs::path>> lists;
     std::vector<fs::path> directory_files;
+    std::set<fs::path> finished_tables;
     for (const fs::path& path : paths) {
       const fs::file_type type = get_input_type(path);
       if (type == fs::file_type::not_found) check_missing_input_is_not_staged(path);
       const bool is_directory = type == fs::file_type::directory;
       lists.push_back(is_directory ? list_directory_tree(path, excluded_directory) : std::vector{path});
-      if (is_directory) directory_files.append_range(lists.back());
+      if (!is_directory) continue;
+      check_empty_input_is_finished(path, lists.back(), has_rows, finished_tables);
+      directory_files.append_range(lists.back());
     }
     const std::vector files(std::from_range, lists | std::views::join);
     check_files_are_distinct(files);
@@ -251,8 +276,9 @@ std::vector<std::vector<fs::path>> list_files_by_path(std::span<const fs::path> 
   });
 }
 
-std::vector<fs::path> list_input_files(std::span<const fs::path> paths, const fs::path& excluded_directory) {
-  return {std::from_range, list_files_by_path(paths, excluded_directory) | std::views::join};
+std::vector<fs::path> list_input_files(std::span<const fs::path> paths, const fs::path& excluded_directory,
+                                       const RowPredicate& has_rows) {
+  return {std::from_range, list_files_by_path(paths, excluded_directory, has_rows) | std::views::join};
 }
 
 void check_files_are_distinct(std::span<const fs::path> files) {

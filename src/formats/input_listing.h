@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <span>
 #include <string_view>
 #include <vector>
@@ -25,15 +26,21 @@ struct DirectoryListing {
 // that keeps superseded files, such as Delta Lake or Iceberg.
 [[nodiscard]] DirectoryListing list_input_directory(const std::filesystem::path& directory);
 
+// Whether a file that is not empty has a row. Without a predicate, each such file counts as having one.
+using RowPredicate = std::function<bool(const std::filesystem::path&)>;
+
 // Replaces each directory of `paths` by its files and those of its subdirectories, in natural order of path, and keeps
 // the other paths. A file that symbolic links repeat within one directory is listed once. Skips `excluded_directory`.
-// Throws like list_input_directory and check_files_are_distinct, and for a missing path or shard.
+// Throws like list_input_directory and check_files_are_distinct, and for a missing path or shard. Throws kUnavailable
+// for a directory that has no rows and shows an unfinished write.
 [[nodiscard]] std::vector<std::filesystem::path> list_input_files(std::span<const std::filesystem::path> paths,
-                                                                  const std::filesystem::path& excluded_directory = {});
+                                                                  const std::filesystem::path& excluded_directory = {},
+                                                                  const RowPredicate& has_rows = {});
 
 // Like list_input_files, with one list per element of `paths`.
 [[nodiscard]] std::vector<std::vector<std::filesystem::path>> list_files_by_path(
-    std::span<const std::filesystem::path> paths, const std::filesystem::path& excluded_directory);
+    std::span<const std::filesystem::path> paths, const std::filesystem::path& excluded_directory,
+    const RowPredicate& has_rows);
 
 // Throws kInvalidArgument if two paths reach one file, by name, symbolic link, hard link or bind mount.
 void check_files_are_distinct(std::span<const std::filesystem::path> files);

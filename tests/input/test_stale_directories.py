@@ -125,6 +125,33 @@ def test_day_that_is_still_being_written_is_no_day_without_rows(fleet, tmp_path)
     assert fleet.list_partition_names() == [[], [], []]
 
 
+@pytest.mark.parametrize("name", ["part-0.parquet", "part-0.arrow", "part-0.csv"])
+def test_part_without_rows_hides_no_unfinished_write(fleet, tmp_path, name):
+    table = tmp_path / "table"
+    write_parts(table / "dt=2", [name], row_count=0)
+    if name.endswith(".csv"):
+        (table / "dt=2" / name).write_text("name,x\n")
+    (table / f"dt=2/.{name}.crc").write_text("checksum")
+    for entry in ("dt=2/.part-1.Xy12Zq", "dt=2/.hive-staging_1/part-1", ".spark-staging-1/part-1", "dt=2/a._COPYING_"):
+        (table / entry).parent.mkdir(exist_ok=True)
+        (table / entry).write_text("rows")
+        for path, partition in ((table, None), (table / "dt=2", "2")):
+            with pytest.raises(coreset.UnavailableError, match="unfinished write"):
+                fleet.ingest_rows(fleet.A, path, id_column="name", partition=partition)
+        (table / entry).unlink()
+    fleet.ingest_rows(fleet.A, table, id_column="name")
+    assert fleet.list_partition_names() == [["2"], [], []]
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="Spark also finishes empty parts")
+def test_csv_part_that_has_no_bytes_yet_is_awaited(fleet, tmp_path):
+    (directory := tmp_path / "dt=2").mkdir()
+    (directory / "part-0.csv").write_text("x,y\n1.5,2.5\n")
+    (directory / "part-1.csv").touch()
+    with pytest.raises(coreset.UnavailableError):
+        fleet.ingest_rows(fleet.A, directory)
+
+
 def test_day_that_exists_only_in_the_staging_directory_is_retryable(fleet, tmp_path):
     (tmp_path / "table").mkdir()
     with pytest.raises(coreset.InvalidArgumentError):

@@ -223,12 +223,15 @@ def test_ingest_continues_if_the_sites_directory_is_emptied_under_it(fleet, rows
     assert len(list(fleet.get_disk(B).rglob("*.rows"))) == 1
 
 
-@pytest.mark.parametrize("name", ["rows.parquet", "rows.arrow", "rows.npy"])
+@pytest.mark.parametrize("name", ["rows.parquet", "rows.arrow", "rows.arrows", "rows.npy", "rows.csv.gz"])
 def test_site_waits_for_a_file_that_is_half_written(fleet, rows, name):
     path = write_table(fleet.input_root / "rows.parquet", embedding=rows[:100].tolist())
     with ipc.new_file(path.with_suffix(".arrow"), (table := pq.read_table(path)).schema) as writer:
         writer.write_table(table)
+    with ipc.new_stream(path.with_suffix(".arrows"), table.schema) as writer:
+        writer.write_table(table)
     np.save(path.with_suffix(".npy"), rows[:100])
+    np.savetxt(path.with_suffix(".csv.gz"), rows[:100], delimiter=",")
     contents = (path := path.with_name(name)).read_bytes()
     path.write_bytes(contents[: len(contents) // 2])
     operation = fleet.client.ingest_files(path, sites=[A])

@@ -94,13 +94,14 @@ IngestReport ingest_paths(const ClusterConfig& config, ApiClient& client, const 
                           SiteIngestOptions options) {
   for (std::filesystem::path& path : paths) path = normalize_location(path);
   check_parquet_summaries(paths);
+  const RowPredicate has_rows = make_row_predicate(options.reader);
   std::vector<PartitionFiles> partitions;
   if (partition) {
-    partitions.push_back({*partition, list_input_files(paths)});
+    partitions.push_back({*partition, list_input_files(paths, {}, has_rows)});
   } else {
-    partitions = list_partition_directories(paths);
+    partitions = list_partition_directories(paths, has_rows);
   }
-  if (partitions.empty()) return ingest_site(config, client, site, list_input_files(paths), options);
+  if (partitions.empty()) return ingest_site(config, client, site, list_input_files(paths, {}, has_rows), options);
   for (const PartitionFiles& files : partitions) validate_name("partition", files.name);
   options.skips_unchanged_files = !partition;
   IngestRequest request;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <optional>
+#include <ranges>
 
 #include "base/error.h"
 #include "formats/input_listing.h"
@@ -27,7 +28,7 @@ DirectoryName parse_directory_name(const Path& path) {
 
 }  // namespace
 
-std::vector<PartitionFiles> list_partition_directories(std::span<const Path> paths) {
+std::vector<PartitionFiles> list_partition_directories(std::span<const Path> paths, const RowPredicate& has_rows) {
   std::vector<Path> directories;
   std::vector<Path> other_paths;
   for (const Path& path : paths) {
@@ -50,16 +51,16 @@ std::vector<PartitionFiles> list_partition_directories(std::span<const Path> pat
                 other_files.front().string(), directories.front().string(), kRemedy);
   }
   std::vector<PartitionFiles> partitions;
-  std::vector<Path> all_files;
   for (const Path& directory : directories) {
     auto [key, value] = parse_directory_name(directory);
     check_argument(key == parse_directory_name(directories.front()).key,
                    "cannot ingest {} with {}: their partition keys differ; {}", directory.string(),
                    directories.front().string(), kRemedy);
-    partitions.push_back({std::move(value), list_input_files({&directory, 1}), directory});
-    all_files.append_range(partitions.back().files);
+    partitions.push_back({std::move(value), {}, directory});
   }
-  check_files_are_distinct(all_files);
+  std::vector<std::vector<Path>> files = list_files_by_path(directories, {}, has_rows);
+  for (auto&& [partition, partition_files] : std::views::zip(partitions, files))
+    partition.files = std::move(partition_files);
   return partitions;
 }
 

@@ -5,6 +5,8 @@
 #include <string>
 #include <vector>
 
+#include "formats/input_listing.h"
+
 namespace coreset {
 
 struct PartitionFiles {
@@ -17,6 +19,7 @@ struct PartitionFiles {
 // Returns one partition, named VALUE, for each KEY=VALUE directory that is in `paths` or directly inside one of them,
 // or nothing if there is no such directory. Throws kInvalidArgument if their keys differ or other files lie beside
 // them.
-[[nodiscard]] std::vector<PartitionFiles> list_partition_directories(std::span<const std::filesystem::path> paths);
+[[nodiscard]] std::vector<PartitionFiles> list_partition_directories(std::span<const std::filesystem::path> paths,
+                                                                     const RowPredicate& has_rows);
 
 }  // namespace coreset

@@ -148,7 +148,7 @@ void run_predict(PredictOptions options) {
   set_thread_count(options.thread_count);
   const auto print_features = record_features(options.reader);
   FileLabeler labeler(options);
-  const RunInput input = scan_run_input(options.input_paths, {});
+  const RunInput input = scan_run_input(options.input_paths, {}, options.reader);
   print_ignored_files(input);
   std::vector<std::pair<std::string, std::filesystem::path>> files;
   for (const SiteInput& site : input.sites) {

@@ -119,7 +119,7 @@ void run_local_job(RunOptions options) {
                  "link_mbit={}, expected a finite value of at least 0", options.link.bandwidth_mbit);
   check_argument(std::isfinite(options.link.round_trip_ms) && options.link.round_trip_ms >= 0,
                  "link_rtt_ms={}, expected a finite value of at least 0", options.link.round_trip_ms);
-  const RunInput input = scan_run_input(options.input_paths, options.output.directory);
+  const RunInput input = scan_run_input(options.input_paths, options.output.directory, options.reader);
   print_ignored_files(input);
   const std::stop_token interrupt = watch_interrupts(kLocalClusterExit);
   check_output_directory(options.output);

@@ -48,7 +48,7 @@ DirectoryListing list_entries(const Path& directory, const Path& output_director
   return listing;
 }
 
-RunInput scan_regions(const Path& input_directory, const Path& output_directory) {
+RunInput scan_regions(const Path& input_directory, const Path& output_directory, const RowPredicate& has_rows) {
   const DirectoryListing root = list_entries(input_directory, output_directory);
   RunInput input{.ignored_files = root.files};
   std::erase_if(input.ignored_files,
@@ -68,12 +68,12 @@ RunInput scan_regions(const Path& input_directory, const Path& output_directory)
       site_paths.push_back(site_path);
     }
   }
-  std::vector<std::vector<Path>> site_files = list_files_by_path(site_paths, output_directory);
+  std::vector<std::vector<Path>> site_files = list_files_by_path(site_paths, output_directory, has_rows);
   for (auto&& [site, files] : std::views::zip(input.sites, site_files)) site.files = std::move(files);
   return input;
 }
 
-RunInput scan_single_site(const std::vector<Path>& paths, const Path& output_directory) {
+RunInput scan_single_site(const std::vector<Path>& paths, const Path& output_directory, const RowPredicate& has_rows) {
   for (const Path& path : paths) {
     std::error_code ignored;
     check_argument(!std::filesystem::equivalent(path, output_directory, ignored),
@@ -86,7 +86,7 @@ RunInput scan_single_site(const std::vector<Path>& paths, const Path& output_dir
     for (const Path& path : paths) check_output_is_not_input(output_directory / name, path);
   }
   const std::string site = make_local_site_name("local", "local");
-  return {.regions = {{"local", {site}}}, .sites = {{site, list_input_files(paths, output_directory)}}};
+  return {.regions = {{"local", {site}}}, .sites = {{site, list_input_files(paths, output_directory, has_rows)}}};
 }
 
 bool has_site_directories(const Path& path, const Path& output_directory) {
@@ -98,13 +98,15 @@ bool has_site_directories(const Path& path, const Path& output_directory) {
 
 }  // namespace
 
-RunInput scan_run_input(const std::vector<Path>& locations, const Path& output_directory) {
+RunInput scan_run_input(const std::vector<Path>& locations, const Path& output_directory,
+                        const ReaderOptions& options) {
   const std::vector paths(std::from_range, locations | std::views::transform(normalize_location));
   try {
     for (const Path& path : paths) check_holds_no_input(output_directory, path);
+    const RowPredicate has_rows = make_row_predicate(options);
     RunInput input = paths.size() == 1 && has_site_directories(paths.front(), output_directory)
-                         ? scan_regions(paths.front(), output_directory)
-                         : scan_single_site(paths, output_directory);
+                         ? scan_regions(paths.front(), output_directory, has_rows)
+                         : scan_single_site(paths, output_directory, has_rows);
     check_parquet_summaries(paths);
     check_argument(std::ranges::any_of(input.sites, [](const SiteInput& site) { return !site.files.empty(); }),
                    "input_directory={} holds no rows; expected files, or the layout INPUT/<region>/<site>/<files>",

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "formats/row_reader.h"
 #include "local_cluster/local_cluster.h"
 
 namespace coreset {
@@ -25,7 +26,7 @@ struct RunInput {
 // `paths` become the one site local/local. Skips `output_directory`. Throws kInvalidArgument if there is no input file,
 // or if one would be left out: beside the site directories, or in `output_directory`.
 [[nodiscard]] RunInput scan_run_input(const std::vector<std::filesystem::path>& locations,
-                                      const std::filesystem::path& output_directory);
+                                      const std::filesystem::path& output_directory, const ReaderOptions& options);
 
 // Throws kInvalidArgument if both paths reach one file.
 void check_output_is_not_input(const std::filesystem::path& output_path, const std::filesystem::path& input_path);

@@ -9,6 +9,7 @@
 #include <ranges>
 #include <set>
 #include <string>
+#include <utility>
 
 #include "base/error.h"
 #include "base/hash.h"
@@ -111,6 +112,21 @@ std::optional<std::string> find_parquet_metadata(const fs::path& path, std::stri
   const auto key_values = footer == nullptr ? nullptr : footer->key_value_metadata();
   if (key_values == nullptr || !key_values->Contains(key)) return std::nullopt;
   return key_values->Get(key).ValueUnsafe();
+}
+
+RowPredicate make_row_predicate(ReaderOptions options) {
+  options.report_features = nullptr;
+  return [options = std::move(options)](const fs::path& path) {
+    try {
+      if (get_input_type(path) != fs::file_type::regular) return true;
+      if (const auto footer = read_footer(path)) return footer->num_rows() > 0;
+      RowBatch batch;
+      return open_row_reader(path, options)->read_batch(batch);
+    } catch (const Error& error) {
+      if (error.get_code() != ErrorCode::kInvalidArgument && error.get_code() != ErrorCode::kPermissionDenied) throw;
+      return true;
+    }
+  };
 }
 
 void check_parquet_summaries(std::span<const fs::path> paths) {

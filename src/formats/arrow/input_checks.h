@@ -7,12 +7,16 @@
 #include <string>
 #include <string_view>
 
+#include "formats/input_listing.h"
 #include "formats/row_reader.h"
 
 namespace coreset {
 
 // Returns a value of the file's key-value metadata, or nothing if `path` is not a readable Parquet file that has `key`.
 [[nodiscard]] std::optional<std::string> find_parquet_metadata(const std::filesystem::path& path, std::string_view key);
+
+// The predicate also holds for a file that cannot be decoded, which its reader refuses later.
+[[nodiscard]] RowPredicate make_row_predicate(ReaderOptions options);
 
 // Refuses a directory at or below one of `paths` that has other files than a Parquet summary, _metadata, lists for it.
 // The summary may also lie above `paths`.

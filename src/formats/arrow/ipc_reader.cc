@@ -48,12 +48,30 @@ arrow::Result<BatchSource> open_stream(std::shared_ptr<arrow::io::InputStream> s
   return BatchSource{reader->schema(), read_batch};
 }
 
+// A complete stream ends with a marker, so damage before that fails before the end of the file.
+BatchSource open_stream_file(const std::shared_ptr<arrow::io::RandomAccessFile>& file,
+                             const std::filesystem::path& path) {
+  const auto check_is_not_truncated = [file, path](const arrow::Status& status) {
+    if (status.ok() || status.detail() || *file->Tell() < *file->GetSize()) return;
+    throw Error(get_truncation_code(), "cannot read {}: the file is truncated, damaged or in another format: {}",
+                path.string(), status.message());
+  };
+  arrow::Result<BatchSource> result = open_stream(file);
+  check_is_not_truncated(result.status());
+  const BatchSource source = unwrap_read_result(std::move(result), path);
+  return {source.schema, [=] {
+            BatchResult batch = source.read_batch();
+            check_is_not_truncated(batch.status());
+            return batch;
+          }};
+}
+
 arrow::Result<BatchSource> open_source(const std::filesystem::path& path) {
   if (path == kStandardInputPath) return open_stream(std::make_shared<arrow::io::StdinStream>());
   const auto input = std::make_shared<InputFile>(path);
   const auto file = make_arrow_file(input);
   constexpr std::array kFileMagic = {'A', 'R', 'R', 'O', 'W', '1'};
-  if (input->read_value<std::array<char, kFileMagic.size()>>(0) != kFileMagic) return open_stream(file);
+  if (input->read_value<std::array<char, kFileMagic.size()>>(0) != kFileMagic) return open_stream_file(file, path);
   input->check_has_end(std::string_view(kFileMagic));
   input->check_is_not_concatenation(std::string_view(kFileMagic), 0);
   ARROW_ASSIGN_OR_RAISE(const auto reader, arrow::ipc::RecordBatchFileReader::Open(file, make_read_options()));

@@ -24,7 +24,12 @@ ByteSource open_text(const std::filesystem::path& path, bool is_gzip) {
     input = unwrap_read_result(arrow::io::CompressedInputStream::Make(codec.get(), input), path);
   }
   return [input, path](std::span<char> output) {
-    return static_cast<std::size_t>(unwrap_read_result(input->Read(std::ssize(output), output.data()), path));
+    const arrow::Result<std::int64_t> size_bytes = input->Read(std::ssize(output), output.data());
+    // Arrow has no code for it.
+    if (size_bytes.status().message() == "Truncated compressed stream")
+      throw Error(get_truncation_code(), "cannot read {}: the file is truncated: its gzip stream has no end",
+                  path.string());
+    return static_cast<std::size_t>(unwrap_read_result(size_bytes, path));
   };
 }
 
