@@ -88,10 +88,6 @@ proto::SiteStatus OperationRunner::poll_operation(const proto::SiteOperation& op
     attempt->thread.request_stop();
     ended_.notify_all();
   } else if (entry == attempts_.end()) {
-    // A stalled process that has survived its SIGTERM may hold the writer lock.
-    for (const auto& other : attempts_ | std::views::values) {
-      if (other->status.state() != proto::SiteStatus::STATE_RUNNING) other->thread.request_stop();
-    }
     attempt->thread = std::jthread([this, operation, &status = attempt->status,
                                     &process_id = attempt->process_id](const std::stop_token& stop_token) {
       proto::SiteStatus result;
@@ -112,6 +108,10 @@ proto::SiteStatus OperationRunner::poll_operation(const proto::SiteOperation& op
   attempts_[key] = attempt;
   const Milliseconds deadline = attempt->poll_time + Milliseconds(operation.wait_ms());
   while (attempt->status.state() == proto::SiteStatus::STATE_RUNNING && runtime.get_monotonic_time() < deadline) {
+    // A stalled process that has survived its SIGTERM may hold the writer lock.
+    for (const auto& other : attempts_ | std::views::values) {
+      if (other->status.state() != proto::SiteStatus::STATE_RUNNING) other->thread.request_stop();
+    }
     ended_.wait_for(lock, kProgressInterval);
     stop_if_stalled(operation, *attempt);
     report_progress();

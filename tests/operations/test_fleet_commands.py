@@ -256,6 +256,21 @@ def test_site_whose_process_stalls_fails_by_name(fleet, rows):
     wait_until(lambda: not list_child_ids(daemon_id))
 
 
+def test_ingest_that_waits_for_a_stalled_process_continues_after_its_timeout(fleet, rows):
+    fleet.finish_operation(ingest_day(fleet, 1, rows))
+    daemon_id = get_process_id(fleet, B)
+    with hold_writer_lock(fleet.get_disk(B)):
+        stalled = ingest_day(fleet, 2, rows, sites=[B], site_timeout_seconds=10)
+        stalled_process_id = wait_for_blocked_child(daemon_id)
+        os.kill(stalled_process_id, signal.SIGSTOP)
+        waiting = ingest_day(fleet, 3, rows, sites=[B])
+        with pytest.raises(coreset.CoresetError, match="made no progress"):
+            fleet.finish_operation(stalled)
+        # Like a lock of the stalled process, this one is held until that exits.
+        wait_until(lambda: stalled_process_id not in list_child_ids(daemon_id))
+    assert fleet.finish_operation(waiting)["added_row_count"] == 100
+
+
 def test_drop_before_compares_by_value_and_needs_no_site(fleet, tmp_path):
     kept_names = ["+00000001", "day10", "day11", "__HIVE_DEFAULT_PARTITION__"]
     for index, name in enumerate([None, "day2", "day9", *kept_names[1:]]):
