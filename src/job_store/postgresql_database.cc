@@ -77,6 +77,9 @@ constexpr std::array kRestoreReserve{
     "INSERT INTO space_probe SELECT value FROM space_reserve", "DROP TABLE space_probe",
     "INSERT INTO space_reserve SELECT repeat(' ', 8 << 20) WHERE NOT EXISTS (SELECT 1 FROM space_reserve)"};
 
+// Of one transaction whose connections reach a former primary. With two writable hosts, one in 32,768 fails.
+constexpr int kMaxHostDrawCount = 16;
+
 // Random, so that the IDs of different coordinators do not overlap.
 std::int64_t generate_first_writer_id() {
   std::random_device device;
@@ -137,9 +140,10 @@ class PostgresqlDatabase final : public Database {
     std::string description;
   };
 
-  void run_attempt(Access access, const std::function<void(Transaction&)>& body) {
+  void run_attempt(Access access, const std::function<void(Transaction&)>& body, int host_draw_count = 1) {
     const Timeouts& timeouts = access == Access::kLease ? kLeaseTimeouts : kDefaultTimeouts;
     bool is_new_connection = false;
+    bool is_former_primary = false;
     const auto connect = [&] {
       is_new_connection = true;
       const PostgresqlOptions options = server_.lock()->options;
@@ -153,7 +157,9 @@ class PostgresqlDatabase final : public Database {
         connection.execute_deferred(kApplySettings, {timeouts.idle.count(), timeouts.lock.count()});
       }
       connection.send_statement(kSelectTimeline, {}, [&](const auto& rows) {
-        check_server(connection, rows.at(0).get_integer(0), is_new_connection);
+        const std::int64_t timeline = rows.at(0).get_integer(0);
+        is_former_primary = timeline != 0 && timeline < server_.lock()->timeline;
+        check_server(connection, timeline, is_new_connection);
       });
       if (access == Access::kLease && !allows_asynchronous_replicas_) {
         connection.send_statement(kCountAsynchronousReplicas, {}, check_replicas);
@@ -171,6 +177,9 @@ class PostgresqlDatabase final : public Database {
     try {
       pools_.at(std::to_underlying(access)).use_connection(connect, run_statements);
     } catch (const Error& error) {
+      // A failure would close the connections to the current primary, whose successors would draw their hosts again.
+      if (is_former_primary && host_draw_count < kMaxHostDrawCount)
+        return run_attempt(access, body, host_draw_count + 1);
       // COMMIT is sent only after the server has confirmed the lock.
       if (error.get_code() == ErrorCode::kUnavailable && locked_writer_id) {
         abandoned_writer_ids_.lock()->insert(*locked_writer_id);

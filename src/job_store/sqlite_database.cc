@@ -113,7 +113,13 @@ class SqliteDatabase final : public Database {
     connection->execute("PRAGMA writable_schema=ON");
     for (const std::string& name : names) connection->execute("DELETE FROM sqlite_schema WHERE tbl_name = $1", {name});
     connection->execute("PRAGMA writable_schema=RESET");
-    connection->execute("VACUUM");
+    try {
+      connection->execute("VACUUM");
+    } catch (const Error& error) {
+      if (error.get_code() != ErrorCode::kDataLoss) throw;
+      spdlog::warn("the pages of the discarded tables stay allocated, since another table is damaged: {}",
+                   error.what());
+    }
   }
 
   void truncate_log() override {

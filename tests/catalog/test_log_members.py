@@ -167,6 +167,7 @@ def test_catalog_recover_without_a_write_quorum_needs_consent(tmp_path):
         cluster.run_command("catalog-replicas", "relay-0")
         cluster.kill_nodes("main")
         cluster.start_nodes("spare")
+        cluster.wait_for_log_error("spare", "no later log; relay=relay-1")
         cluster.run_command("catalog-recover", "--lost", *lost_relays)
         assert cluster.list_partitions() == {MONDAY}
 

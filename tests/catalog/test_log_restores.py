@@ -1,5 +1,6 @@
 """A restored, empty, damaged or lost job store loses no commit."""
 
+import json
 import shutil
 import sqlite3
 import subprocess
@@ -77,6 +78,37 @@ def test_job_store_fault_loses_no_command(tmp_path, store_kind, region_count, fa
         assert cluster.list_partitions() == {(site, "tuesday")}
 
 
+def check_job_store_alone_recovers(cluster):
+    cluster.ingest_rows("site-0", "tuesday")
+    cluster.wait_for_members()
+    cluster.kill_nodes("main")
+    cluster.replace_disk("relay-0")
+    cluster.start_nodes("main")
+    assert cluster.list_partitions() == {("site-0", "monday"), ("site-0", "tuesday")}
+
+
+def zero_root_pages(path, tables, object_type):
+    with closing(sqlite3.connect(path)) as database:
+        database.execute("PRAGMA wal_checkpoint(TRUNCATE)")
+        query = "SELECT (rootpage - 1) * page_size FROM sqlite_schema, pragma_page_size WHERE (tbl_name, type) = (?, ?)"
+        offsets = [database.execute(query, (table, object_type)).fetchone()[0] for table in tables]
+    with path.open("r+b") as file:
+        for offset in offsets:
+            file.seek(offset)
+            file.write(bytes(4096))
+
+
+def test_job_stores_replica_is_repaired_although_another_table_is_damaged(tmp_path):
+    with LogCluster(tmp_path, 1) as cluster:
+        cluster.start_nodes()
+        cluster.ingest_rows("site-0", "monday")
+        cluster.run_job()
+        cluster.kill_nodes("main")
+        zero_root_pages(cluster.stores["main"].path, ["log_entries", "chunks"], "table")
+        cluster.start_nodes("main")
+        check_job_store_alone_recovers(cluster)
+
+
 @pytest.mark.parametrize("table", ["log_entries", "log_state"])
 @pytest.mark.parametrize("object_type", ["table", "index"])
 def test_zeroed_page_of_the_job_stores_replica_is_repaired(tmp_path, table, object_type):
@@ -86,24 +118,11 @@ def test_zeroed_page_of_the_job_stores_replica_is_repaired(tmp_path, table, obje
         cluster.ingest_rows("site-0", "monday")
         report = cluster.run_job()
         cluster.kill_nodes("main")
-        with closing(sqlite3.connect(path)) as database:
-            database.execute("PRAGMA wal_checkpoint(TRUNCATE)")
-            query = (
-                "SELECT (rootpage - 1) * page_size FROM sqlite_schema, pragma_page_size WHERE (tbl_name, type) = (?, ?)"
-            )
-            (offset,) = database.execute(query, (table, object_type)).fetchone()
-        with path.open("r+b") as file:
-            file.seek(offset)
-            file.write(bytes(4096))
+        zero_root_pages(path, [table], object_type)
 
         cluster.start_nodes("main")
         assert cluster.create_client().fetch_report(report["job_id"])["digest"] == report["digest"]
-        cluster.ingest_rows("site-0", "tuesday")
-        cluster.wait_for_members()
-        cluster.kill_nodes("main")
-        cluster.replace_disk("relay-0")
-        cluster.start_nodes("main")
-        assert cluster.list_partitions() == {("site-0", "monday"), ("site-0", "tuesday")}
+        check_job_store_alone_recovers(cluster)
 
 
 def test_coordinator_leads_while_a_backup_reads_the_job_store_after_a_purge(tmp_path):
@@ -216,6 +235,76 @@ def test_former_server_stands_by_after_its_clone_has_led(tmp_path, is_promoted):
             assert not cluster.wait_for_recovery("main")
             cluster.start_nodes("spare")
             assert cluster.create_client().get_job(job_id)["state"] == "done"
+
+
+def test_recovery_without_a_relay_needs_consent_to_discard_the_successor(tmp_path):
+    with LogCluster(tmp_path, 4) as cluster:
+        cluster.start_nodes()
+        cluster.wait_for_members()
+        cluster.kill_nodes("main")
+        cluster.start_nodes("spare")
+        cluster.wait_for_members()
+        cluster.kill_nodes("spare", "relay-0")
+        cluster.start_nodes("main")
+        assert not cluster.wait_for_recovery("main")
+        with pytest.raises(CommandError, match="--discard-successor"):
+            cluster.run_command("catalog-recover", "--lost", "relay-0", retry_seconds=0)
+        cluster.run_command("catalog-recover", "--discard-successor", "--lost", "relay-0")
+        cluster.ingest_rows("site-1", "monday")
+
+
+def test_coordinator_hands_over_a_restored_server_that_last_led_under_another_address(tmp_path):
+    with LogCluster(tmp_path, 1, "postgresql") as cluster:
+        server = cluster.stores["main"].server
+        (server.directory / "alias").symlink_to(".")
+        cluster.shares_job_store = True
+        cluster.stores["spare"].config = cluster.stores["main"].config.replace(" user=", "/alias user=")
+        cluster.start_nodes()
+        cluster.wait_for_members()
+        cluster.kill_nodes("main")
+        server.write_backup(tmp_path / "backup", is_dump=False)
+        cluster.start_nodes("spare")
+        cluster.ingest_rows("site-0", "monday")
+        cluster.kill_nodes("spare")
+        server.restore_backup(tmp_path / "backup")
+        cluster.start_nodes("main")
+        assert not cluster.wait_for_recovery("main")
+        cluster.start_nodes("spare")
+        assert cluster.list_partitions() == {("site-0", "monday")}
+
+
+def test_former_primary_stands_by_once_the_promoted_server_has_shown_a_job(tmp_path):
+    with LogCluster(tmp_path, 1, "postgresql") as cluster:
+        server = cluster.stores["main"].server
+        cluster.start_nodes()
+        cluster.ingest_rows("site-0", "monday")
+        cluster.run_job()
+        server.write_backup(tmp_path / "former_primary", is_dump=False)
+        server.crash()
+        (server.directory / "data/standby.signal").touch()
+        server.start()
+        server.promote_replica()
+        wait_until(lambda: cluster.send_request("main", "/v1/jobs")[0] == 200)
+        cluster.kill_nodes("main")
+        server.restore_backup(tmp_path / "former_primary")
+        cluster.start_nodes("main")
+        assert not cluster.wait_for_recovery("main")
+
+
+@pytest.mark.xfail(strict=True, reason="only a recovery shows that the missing relay has no later log")
+def test_leader_serves_while_its_only_member_relay_is_empty_and_another_relay_is_down(tmp_path):
+    with LogCluster(tmp_path, 2) as cluster:
+        cluster.start_nodes()
+        cluster.run_command("catalog-replicas", "relay-0")
+        cluster.kill_nodes("relay-1")
+        cluster.replace_disk("relay-0")
+
+        def has_called_relay():
+            status, body = cluster.send_request("main", "/v1/nodes")
+            return status != 200 or all(m["state"] == "current" for m in json.loads(body)["catalog_log"]["members"])
+
+        wait_until(has_called_relay)
+        assert cluster.is_ready("main")
 
 
 def test_former_sqlite_file_stands_by_after_its_copy_has_led_at_the_same_path(tmp_path):

@@ -72,6 +72,7 @@ class LogCluster(ExitStack):
         self.sites = [f"site-{index}" for index in range(region_count)]
         self.relays = [f"relay-{index}" for index in range(region_count)]
         self.processes = {}
+        self.shares_job_store = False
         if store_kind == "sqlite":
             self.stores = {name: SqliteStore(directory / f"{name}.sqlite") for name in ("main", "spare")}
         else:
@@ -114,7 +115,9 @@ class LogCluster(ExitStack):
         for name in names or [*self.relays, *self.sites, "main"]:
             role = "coordinator" if name in self.stores else name.split("-")[0]
             if role == "coordinator":
-                self.write_config("cluster", self.stores[name].config, [name])
+                self.write_config(
+                    "cluster", self.stores[name].config, list(self.stores) if self.shares_job_store else [name]
+                )
             config_path = self.relay_config_path if role == "relay" else self.config_path
             log_path = self.directory / f"{name}.log"
             with log_path.open("w") as log:

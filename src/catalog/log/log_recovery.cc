@@ -54,15 +54,32 @@ proto::LogRequest make_request(proto::LogRequest::Kind kind, std::uint64_t clust
   return request;
 }
 
+// Whether both can be addresses of one PostgreSQL server.
+bool have_same_timeline(const std::string& left_server, const std::string& right_server) {
+  return parse_timeline(left_server) != 0 && parse_timeline(left_server) == parse_timeline(right_server);
+}
+
 // Whether `replica`, which sent `store`, has led before, and lacks the later term of another server. A copy that has
-// not led is a backup that an operator has just restored. A server that coordinators reach under several addresses
-// lacks no term.
-bool is_former_server(const proto::LogReply& store, const proto::LogMember& replica,
-                      const proto::LogMember& last_member, const MemberSet& job_stores) {
-  const MemberSet& known_members = store.summary().last_epoch_entry().new_members();
-  return replica.server() != last_member.server() &&
-         (known_members.empty() || known_members[0].server() != last_member.server()) &&
-         std::ranges::any_of(job_stores, std::bind_front(is_same_member, replica));
+// not led is a backup that an operator has just restored. `store_promise` precedes this recovery's seal.
+bool is_former_server(const proto::LogReply& store, std::uint64_t store_promise, const proto::LogMember& replica,
+                      const proto::LogSummary& best_log) {
+  const proto::EpochEntry& last_entry = best_log.last_epoch_entry();
+  const proto::EpochEntry& known_entry = store.summary().last_epoch_entry();
+  const std::string& last_server = last_entry.new_members(0).server();
+  if (replica.server() == last_server) return false;
+  if (!known_entry.new_members().empty()) {
+    const proto::LogMember& known_member = known_entry.new_members(0);
+    if (known_member.server() == last_server) return false;
+    // An entry without a server does not show who has led, so only a later promotion identifies a former primary.
+    if (known_member.server().empty() && store.location() == last_entry.new_members(0).location())
+      return parse_timeline(replica.server()) < parse_timeline(last_server);
+  }
+  // The last leader has sealed this replica under another address, and has stored its EpochEntry only on relays.
+  if (have_same_timeline(replica.server(), last_server) && store_promise == last_entry.epoch() &&
+      known_entry.epoch() < store_promise) {
+    return false;
+  }
+  return std::ranges::any_of(best_log.job_stores(), std::bind_front(is_same_member, replica));
 }
 
 class Recovery {
@@ -267,14 +284,27 @@ class Recovery {
     }
   }
 
+  // A forced recovery that removes relays may be meant for the successor's coordinators.
+  [[nodiscard]] bool discards_successor(const Survey& survey) const {
+    if (!options_.forced) return false;
+    const auto is_empty_relay = [&](const proto::LogMember& member) {
+      return member.node() != kJobStoreNode && survey.roster.is_replaced(member);
+    };
+    return options_.forced->discards_successor ||
+           (options_.forced->lost_nodes.empty() &&
+            std::ranges::none_of(survey.get_epoch_entry().new_members(), is_empty_relay));
+  }
+
   // Stands by if another job store has taken over the log. Returns whether this one needs a new ID to take it back.
   bool check_job_store(const Survey& survey, std::uint64_t store_promise) {
     if (!survey.best_node) return false;
     const proto::LogReply& store = survey.round.replies.at(kJobStoreNode);
     const proto::LogMember& member = survey.get_epoch_entry().new_members(0);
     const std::uint64_t last_epoch = survey.get_epoch_entry().epoch();
+    const bool may_stand_by = !discards_successor(survey);
+    history_.is_successor_ambiguous = false;
     // Every coordinator of this job store seals it first.
-    if (!options_.forced && history_.led_epoch > 0 && last_epoch > std::max(store_promise, history_.led_epoch) &&
+    if (may_stand_by && history_.led_epoch > 0 && last_epoch > std::max(store_promise, history_.led_epoch) &&
         member.location() == store.location()) {
       stand_by(store, fmt::format(
                           "a copy of its job store has led in epoch={}; stop the coordinators of one copy, and restart "
@@ -285,11 +315,15 @@ class Recovery {
     const bool has_replaced_id = member.replica_id() != store.replica_id() &&
                                  std::ranges::contains(job_stores, store.replica_id(), &proto::LogMember::replica_id);
     // At the member's own location, a replaced ID comes from a backup that has overwritten it.
-    if (!options_.forced && ((has_replaced_id && member.location() != store.location()) ||
-                             is_former_server(store, survey.roster.make_members({})[0], member, job_stores))) {
-      stand_by(store, fmt::format("the catalog log has replaced its job store with that at {} ({}); to return to this "
-                                  "one, stop the other's coordinators and run `coreset catalog-recover`",
-                                  member.location(), member.server()));
+    if (may_stand_by && ((has_replaced_id && member.location() != store.location()) ||
+                         is_former_server(store, store_promise, survey.roster.make_members({})[0],
+                                          survey.get_best_reply().summary()))) {
+      history_.is_successor_ambiguous =
+          member.location() == store.location() && have_same_timeline(member.server(), store.server());
+      stand_by(store,
+               fmt::format("the catalog log has replaced its job store with that at {} ({}); to return to this "
+                           "one, stop the other's coordinators and run `coreset catalog-recover --discard-successor`",
+                           member.location(), member.server()));
     }
     return has_replaced_id;
   }
@@ -297,7 +331,9 @@ class Recovery {
   [[noreturn]] void stand_by(const proto::LogReply& store, const std::string& reason) {
     history_.standby_store_reply = store.SerializeAsString();
     history_.standby_reason = reason;
-    throw Error(ErrorCode::kConflict, "this coordinator stands by: {}", reason);
+    // After kUnavailable, the client sends its forced recovery to the next coordinator.
+    throw Error(options_.forced ? ErrorCode::kUnavailable : ErrorCode::kConflict, "this coordinator stands by: {}",
+                reason);
   }
 
   // Makes `chain` the log that `sealed` describes.

@@ -17,6 +17,8 @@ namespace coreset {
 struct ForcedRecovery {
   std::set<std::string> lost_nodes;
   bool accepts_data_loss = false;
+  // Returns to this job store although another has replaced it. Implied if no relay is lost or empty.
+  bool discards_successor = false;
 };
 
 // What a coordinator's process remembers between its terms.
@@ -28,6 +30,8 @@ struct LeaderHistory {
   // only a forced recovery calls the relays.
   std::string standby_reason;
   std::string standby_store_reply;
+  // The successor may be another address of this server, so that a coordinator with that address can lead.
+  bool is_successor_ambiguous = false;
 };
 
 struct RecoveryOptions {
@@ -55,7 +59,7 @@ struct SealedLog {
 // A quorum that lost members have reduced, or that is the job store alone, needs the answers of all of them.
 //
 // Errors name the cause and the remedy:
-//   kUnavailable  too few replicas answer.
+//   kUnavailable  too few replicas answer, or a forced recovery is for the successor of this job store.
 //   kConflict     this job store was replaced; replicas have the logs of different clusters; or a forced recovery can
 //                 lose commits, and does not accept that.
 [[nodiscard]] SealedLog seal_log(LogPeers& peers, Runtime& runtime, const RecoveryOptions& options,

@@ -1,6 +1,7 @@
 #include "catalog/log/membership.h"
 
 #include <algorithm>
+#include <charconv>
 #include <tuple>
 #include <utility>
 
@@ -21,6 +22,14 @@ std::size_t get_quorum_size(QuorumKind kind, std::size_t member_count) {
 
 std::size_t get_quorum_size(QuorumKind kind, const proto::EpochEntry& entry, const MemberSet& members) {
   return entry.old_members().empty() ? members.size() : get_quorum_size(kind, members.size());
+}
+
+std::uint64_t parse_timeline(std::string_view server) {
+  constexpr std::string_view kPrefix = ", timeline=";
+  std::uint64_t timeline = 0;
+  if (const std::size_t offset = server.rfind(kPrefix); offset != std::string_view::npos)
+    std::from_chars(std::to_address(server.begin() + offset + kPrefix.size()), std::to_address(server.end()), timeline);
+  return timeline;
 }
 
 bool is_same_member(const proto::LogMember& left, const proto::LogMember& right) {

@@ -6,6 +6,7 @@
 #include <map>
 #include <set>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "proto/catalog_log.pb.h"
@@ -20,6 +21,9 @@ enum class QuorumKind : std::uint8_t { kWrite, kRecovery };
 [[nodiscard]] std::size_t get_quorum_size(QuorumKind kind, std::size_t member_count);
 // For one of the sets of `entry`. The quorum of a creation is all members.
 [[nodiscard]] std::size_t get_quorum_size(QuorumKind kind, const proto::EpochEntry& entry, const MemberSet& members);
+
+// Returns the PostgreSQL timeline at the end of a LogMember's `server`, or 0 if it has none.
+[[nodiscard]] std::uint64_t parse_timeline(std::string_view server);
 
 // Compares the nodes, the IDs and the job store's physical copy.
 [[nodiscard]] bool is_same_member(const proto::LogMember& left, const proto::LogMember& right);

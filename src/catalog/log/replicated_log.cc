@@ -157,6 +157,19 @@ void ReplicatedLog::confirm_leadership() {
   wait_until(state, [&] { return state->confirmed_round >= round; });
 }
 
+void ReplicatedLog::wait_for_timeline(std::string_view server) {
+  const std::uint64_t timeline = parse_timeline(server);
+  auto state = state_.lock();
+  const auto is_committed = [&] {
+    const auto& entries = state->chain.get_epoch_entries();
+    const auto end = entries.upper_bound(state->committed_index);
+    return end != entries.begin() && parse_timeline(std::prev(end)->second.new_members(0).server()) >= timeline;
+  };
+  if (is_committed()) return;
+  request_round(*state);
+  wait_until(state, is_committed, {kJobStoreNode});
+}
+
 proto::LogPosition ReplicatedLog::get_committed_position() const {
   const auto state = state_.lock();
   return state->chain.get_position(state->committed_index);

@@ -61,6 +61,10 @@ class ReplicatedLog final : public CatalogLog {
   [[nodiscard]] proto::LogPosition get_committed_position() const override;
   [[nodiscard]] bool has_position(const proto::LogPosition& position) const override;
 
+  // Returns once a committed entry has the timeline of `server`, which describes the job store, so that no former
+  // primary can take over. Throws like wait_for_commit, also if the job store fails, but only if it has to wait.
+  void wait_for_timeline(std::string_view server);
+
   // Makes the job store and `relays` the members, after they have caught up. Throws like wait_for_commit, also if one
   // of them fails, and kConflict during another such call.
   void change_members(const std::vector<std::string>& relays);

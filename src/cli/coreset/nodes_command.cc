@@ -85,6 +85,7 @@ struct LogOptions {
   ClientOptions client;
   std::vector<std::string> relays;
   bool accepts_data_loss = false;
+  bool discards_successor = false;
 };
 
 const CommandRegistration kReplicas("catalog-replicas", [](CLI::App& command) {
@@ -103,9 +104,13 @@ const CommandRegistration kRecover("catalog-recover", [](CLI::App& command) {
   command.add_option("--lost", options->relays, "Relays that will not return; omit those that run on an empty disk");
   command.add_flag("--accept-data-loss", options->accepts_data_loss,
                    "Continue even if only lost members may have the last commits");
+  command.add_flag("--discard-successor", options->discards_successor,
+                   "Return to a replaced job store, and lose the jobs that only its successor has");
   command.callback([options] {
     change_log(options->client, "POST", "/v1/catalog/recover",
-               {{"lost_relays", options->relays}, {"accept_data_loss", options->accepts_data_loss}});
+               {{"lost_relays", options->relays},
+                {"accept_data_loss", options->accepts_data_loss},
+                {"discard_successor", options->discards_successor}});
   });
 });
 

@@ -74,6 +74,10 @@ Leadership LeaderElection::get_leadership() const {
   return leadership;
 }
 
+void LeaderElection::wait_for_timeline(ReplicatedLog& log) const {
+  if (!config_.job_store.postgresql_url.empty()) log.wait_for_timeline(database_.describe_server());
+}
+
 void LeaderElection::try_update(Update update, std::string State::* error) {
   std::string message;
   try {
@@ -157,7 +161,8 @@ std::shared_ptr<ReplicatedLog> LeaderElection::try_open_log() {
     }
     // For a SQLite job store, no renewal would notice that the lease is lost.
     if (error.get_code() == ErrorCode::kFenced) end_term();
-    if (is_transient && duration >= kLeaseDuration && config_.coordinators.size() > 1) check_service(error.what());
+    const bool may_standby_lead = is_transient || history_.is_successor_ambiguous;
+    if (may_standby_lead && duration >= kLeaseDuration && config_.coordinators.size() > 1) check_service(error.what());
     return nullptr;
   }
 }

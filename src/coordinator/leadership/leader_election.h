@@ -45,6 +45,10 @@ class LeaderElection {
   // A leader whose lease may have expired, as after a pause, counts as a standby until it has renewed it.
   [[nodiscard]] Leadership get_leadership() const;
 
+  // Returns once no former primary can take over from the server that the finished transactions have used. Throws like
+  // ReplicatedLog::wait_for_timeline.
+  void wait_for_timeline(ReplicatedLog& log) const;
+
   // Recovers the log without its lost members, and starts a new term. If that is refused, the current term continues.
   // Throws as ClusterLog::open_log does, and kUnavailable without the lease.
   std::shared_ptr<ReplicatedLog> force_recovery(const ForcedRecovery& forced);

@@ -300,8 +300,12 @@ HttpResponse route_request(const ApiContext& context, const HttpRequest& request
                      "the query of {} has the unknown parameter {:.100}; see /v1/openapi.json", route.path, name);
     }
     parameters->merge(target.query);
-    return route.handle_call(
+    HttpResponse response = route.handle_call(
         {.context = context, .request = request, .schema = schema, .parameters = std::move(*parameters)});
+    // A job's state is only in the job store, so a former primary would withdraw it.
+    if (context.leadership.log && route.path.starts_with("/v1/jobs"))
+      context.election.wait_for_timeline(*context.leadership.log);
+    return response;
   }
   throw Error(ErrorCode::kNotFound, "no route for method={:.20} and target={:.200}; see /v1/openapi.json",
               request.method, request.target);

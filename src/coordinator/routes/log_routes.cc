@@ -70,7 +70,8 @@ HttpResponse set_log_replicas(const Call& call) {
 HttpResponse recover_log(const Call& call) {
   const JsonRequest body = call.parse_body();
   const ForcedRecovery forced{.lost_nodes = {std::from_range, body.get_strings("lost_relays")},
-                              .accepts_data_loss = body.get_boolean("accept_data_loss")};
+                              .accepts_data_loss = body.get_boolean("accept_data_loss"),
+                              .discards_successor = body.get_boolean("discard_successor")};
   check_argument(!forced.lost_nodes.contains(kJobStoreNode), "lost_relays has an empty name");
   return make_json_response(probe_catalog_log(call.context.config, *call.context.election.force_recovery(forced)));
 }

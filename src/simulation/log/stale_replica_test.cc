@@ -196,6 +196,102 @@ TEST(ClonedStoreTest, CoordinatorThatStoodByLeadsOnceItReachesTheCurrentServer) 
   });
 }
 
+TEST(ClonedStoreTest, RecoveryThatRemovesARelayDoesNotReturnToAFormerServer) {
+  for (const bool is_erased : {false, true}) {
+    run_leader(3, [&](LogWorld& world, Leader& leader) {
+      leader = {.store = "s1"};
+      world.clone_store("s0", "s1");
+      world.open_log(leader);
+      world.get_scheduler().sleep_for(kRoundTimeout);
+      leader = {.store = "s0"};
+      ForcedRecovery forced{.lost_nodes = {"r0"}, .accepts_data_loss = true};
+      if (is_erased) {
+        world.erase_disk("r0");
+        forced.lost_nodes.clear();
+      }
+      EXPECT_THAT([&] { world.open_log(leader, forced); }, throws_error(ErrorCode::kUnavailable, "stands by"));
+      forced.discards_successor = true;
+      world.open_log(leader, forced);
+      expect_standby(world, "s1");
+    });
+  }
+}
+
+std::string format_server(std::string_view address, std::uint64_t timeline) {
+  return fmt::format("address={}, timeline={}", address, timeline);
+}
+
+void restart_leader(LogWorld& world, Leader& leader, const std::string& server) {
+  leader = {.store = "s0"};
+  world.get_scheduler().sleep_for(kRoundTimeout);
+  world.get_node("s0").server = server;
+  world.open_log(leader);
+}
+
+TEST(TimelineTest, ServerLeadsAfterAnInterruptedTakeoverUnderAnotherAddress) {
+  run_leader(3, [](LogWorld& world, Leader& leader) {
+    restart_leader(world, leader, format_server("first", 1));
+    world.get_scheduler().sleep_for(kRoundTimeout);
+    LogNode& store = world.get_node("s0");
+    const std::uint64_t first_epoch = store.disk.promised_epoch;
+    store.server = format_server("second", 1);
+    leader = {.store = "s0", .on_step = [&] { store.is_full = store.disk.promised_epoch > first_epoch; }};
+    // The relays are a write quorum.
+    world.open_log(leader);
+    ASSERT_EQ(store.disk.chain.get_epoch_entries().rbegin()->second.epoch(), first_epoch);
+    leader = {.store = "s0"};
+    world.get_scheduler().sleep_for(kRoundTimeout);
+    store.is_full = false;
+    restart_leader(world, leader, format_server("first", 1));
+    world.commit_entry(*leader.log);
+  });
+}
+
+TEST(TimelineTest, OnlyASuccessorOnTheSameTimelineIsAmbiguous) {
+  for (const std::uint64_t timeline : {1, 2}) {
+    run_leader(3, [&](LogWorld& world, Leader& leader) {
+      restart_leader(world, leader, format_server("first", 1));
+      world.clone_store("s0", "s1");
+      world.get_node("s1").server = format_server("first", 1);
+      restart_leader(world, leader, format_server("second", timeline));
+      Leader former{.store = "s1"};
+      EXPECT_THAT([&] { world.open_log(former); }, throws_error(ErrorCode::kConflict, "stands by"));
+      EXPECT_EQ(former.history.is_successor_ambiguous, timeline == 1);
+    });
+  }
+}
+
+TEST(TimelineTest, WaitCommitsAPromotionBeforeTheNextHeartbeat) {
+  run_leader(3, [](LogWorld& world, Leader& leader) {
+    restart_leader(world, leader, format_server("primary", 1));
+    world.get_scheduler().sleep_for(Milliseconds(1000));
+    world.clone_store("s0", "s1");
+    world.get_node("s1").server = std::exchange(world.get_node("s0").server, format_server("replica", 2));
+    leader.unreachable_relays = {"r0", "r1"};
+    leader.log->wait_for_timeline(format_server("primary", 1));
+    EXPECT_THAT([&] { leader.log->wait_for_timeline(format_server("replica", 2)); },
+                throws_error(ErrorCode::kUnavailable));
+    leader.unreachable_relays.clear();
+    leader.log->wait_for_timeline(format_server("replica", 2));
+    expect_standby(world, "s1");
+  });
+}
+
+TEST(TimelineTest, ReplicaWithoutARecordedServerStandsByOnlyAfterAPromotion) {
+  for (const std::uint64_t timeline : {1, 2}) {
+    run_leader(3, [&](LogWorld& world, Leader& leader) {
+      restart_leader(world, leader, "");
+      world.get_scheduler().sleep_for(kRoundTimeout);
+      world.clone_store("s0", "s1");
+      world.get_node("s1").server = format_server("first", 1);
+      restart_leader(world, leader, format_server("second", timeline));
+      leader = {.store = "s1"};
+      if (timeline == 2) return expect_standby(world, "s1");
+      world.open_log(leader);
+    });
+  }
+}
+
 TEST(PausedRecoveryTest, CoordinatorLeadsAgainAfterAPauseAtAnyStep) {
   for (const std::size_t relay_count : {1, 3}) {
     bool was_paused = true;
