@@ -231,3 +231,12 @@
 | [2651](2651-failed-disk-stopped-the-nightly-ingest.md) | A failed disk under a running daemon stopped the nightly ingest |
 | [2652](2652-throttling-counted-as-damage.md) | An object store's throttling counted as damage |
 | [2653](2653-repaired-replica-became-evictable.md) | A manual replica became evictable through its repair |
+| [2600](2600-bounds-on-dates-that-do-not-sort.md) | A bound dropped the newest day of day-first dates |
+| [2602](2602-paused-local-export-replaced-a-later-one.md) | A paused local export replaced a later one |
+| [2604](2604-fleet-drop-refused-on-a-full-job-store.md) | A drop at all sites was refused on a full job store |
+| [2620](2620-second-address-left-no-leader.md) | A second address of one server left no leader |
+| [2621](2621-recovery-ran-on-a-former-primary.md) | `catalog-recover --lost` ran on a former primary |
+| [2622](2622-unrecorded-promotion.md) | A job was done before the log had recorded a promotion |
+| [2623](2623-former-primary-of-the-release.md) | A former primary from before the upgrade took over |
+| [2624](2624-second-damaged-table.md) | A second damaged table blocked the repair of the log |
+| [2625](2625-former-primary-in-the-host-list.md) | A former primary in the host list kept the leader unready |

@@ -22,3 +22,4 @@
 | [2401](2401-plan-made-beside-outliers.md) | A plan that was made beside outliers broke ε, or got its series refused |
 | [2402](2402-stale-explained-share.md) | An inherited plan kept its first night's explained share |
 | [2403](2403-distant-row-shared-a-cell-factor.md) | A distant row shared the weight factor of heavy rows |
+| [2411](2411-depleted-cell-rescaled-a-distant-group.md) | A depleted cell's factor doubled the weight of a new distant group |

@@ -22,3 +22,4 @@
 | [1484](1484-shutdown-freed-the-reserve.md) | A restart on a full disk lost the job store's reserve |
 | [2452](2452-stalled-process-hung-an-operation.md) | A stalled process kept an operation running for ever |
 | [2510](2510-slice-damage-during-a-job.md) | Damage to a relay's slice during a job changed the result |
+| [2605](2605-ingest-waited-behind-a-stalled-process.md) | A repeated ingest waited behind a stalled process |

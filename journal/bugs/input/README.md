@@ -40,3 +40,5 @@
 | [2522](2522-run-ignored-the-layout-on-s3.md) | `run` ignored regions and sites below a prefix |
 | [2523](2523-untyped-null-vectors-refused.md) | A part of untyped null vectors was refused |
 | [2524](2524-marker-of-the-same-second.md) | An old `_SUCCESS` of the same second finished a write on S3 |
+| [2601](2601-part-without-rows-hid-an-unfinished-write.md) | A part without rows hid an unfinished write |
+| [2603](2603-half-written-streams-failed-an-operation.md) | A half-written gzip file or Arrow stream failed an operation at once |
