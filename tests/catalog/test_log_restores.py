@@ -173,7 +173,7 @@ def test_loss_of_the_leaders_region_loses_no_command(tmp_path, store_kind):
         assert cluster.send_request("spare", "/v1/ready")[0] == 200
 
         cluster.kill_nodes("spare")
-        cluster.run_command("catalog-recover")
+        cluster.run_command("catalog-recover", "--discard-successor")
         assert ("site-1", "tuesday") in cluster.list_partitions()
 
 
@@ -253,7 +253,40 @@ def test_recovery_without_a_relay_needs_consent_to_discard_the_successor(tmp_pat
         cluster.ingest_rows("site-1", "monday")
 
 
-def test_coordinator_hands_over_a_restored_server_that_last_led_under_another_address(tmp_path):
+def test_repeated_recovery_of_empty_relays_keeps_the_successor(tmp_path):
+    with LogCluster(tmp_path, 4, "postgresql") as cluster:
+        cluster.shares_job_store = True
+        cluster.start_nodes()
+        cluster.ingest_rows("site-1", "monday")
+        cluster.wait_for_members()
+        with PostgresqlServer(cluster.stores["main"].server, is_replica=False) as successor:
+            successor.crash()
+            (successor.directory / "data/standby.signal").touch()
+            successor.start()
+            successor.promote_replica()
+            cluster.kill_nodes("main")
+            cluster.stores["spare"] = PostgresqlStore(successor, "main")
+            cluster.start_nodes("spare")
+            job_id = cluster.run_job()["job_id"]
+            cluster.wait_for_members()
+            cluster.start_nodes("main")
+            assert not cluster.wait_for_recovery("main")
+
+            cluster.kill_nodes("relay-1", "relay-2")
+            for relay in ("relay-1", "relay-2"):
+                shutil.rmtree(cluster.get_disk(relay))
+            cluster.start_nodes("relay-1", "relay-2")
+            for _ in range(2):
+                cluster.run_command("catalog-recover")
+                assert not cluster.wait_for_recovery("main")
+                assert cluster.create_client().get_job(job_id)["state"] == "done"
+                cluster.wait_for_members()
+
+
+@pytest.mark.xfail(
+    strict=True, reason="the backup looks like a former server, and the other address like its successor"
+)
+def test_coordinator_leads_on_a_restored_server_that_last_led_under_another_address(tmp_path):
     with LogCluster(tmp_path, 1, "postgresql") as cluster:
         server = cluster.stores["main"].server
         (server.directory / "alias").symlink_to(".")
@@ -268,9 +301,7 @@ def test_coordinator_hands_over_a_restored_server_that_last_led_under_another_ad
         cluster.kill_nodes("spare")
         server.restore_backup(tmp_path / "backup")
         cluster.start_nodes("main")
-        assert not cluster.wait_for_recovery("main")
-        cluster.start_nodes("spare")
-        assert cluster.list_partitions() == {("site-0", "monday")}
+        assert cluster.wait_for_recovery("main"), cluster.get_log_error("main")
 
 
 def test_former_primary_stands_by_once_the_promoted_server_has_shown_a_job(tmp_path):
@@ -325,7 +356,7 @@ def test_former_sqlite_file_stands_by_after_its_copy_has_led_at_the_same_path(tm
         original.rename(volume)
         cluster.start_nodes("main")
         assert not cluster.wait_for_recovery("main")
-        cluster.run_command("catalog-recover")
+        cluster.run_command("catalog-recover", "--discard-successor")
         assert cluster.list_partitions() == {("site-0", "monday"), ("site-0", "tuesday")}
 
 

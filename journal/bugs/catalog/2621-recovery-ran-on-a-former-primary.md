@@ -4,8 +4,8 @@
 
 **Cause.** Every forced recovery skipped the checks for a successor, and the first coordinator with any lease ran it.
 
-**Fix.** A recovery that removes a lost or empty relay returns only with `--discard-successor`. Otherwise the coordinator answers `unavailable`, and the client tries the next one.
+**Fix.** A recovery returns to a replaced job store only with `--discard-successor`. Otherwise the coordinator answers `unavailable`, and the client tries the next one.
 
-**Cost.** One option. A recovery with no lost or empty relay has no other purpose, so it still returns without it.
+**Cost.** One option.
 
 **Tests.** `ClonedStoreTest.RecoveryThatRemovesARelayDoesNotReturnToAFormerServer` and `test_recovery_without_a_relay_needs_consent_to_discard_the_successor`.

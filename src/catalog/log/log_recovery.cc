@@ -284,25 +284,13 @@ class Recovery {
     }
   }
 
-  // A forced recovery that removes relays may be meant for the successor's coordinators.
-  [[nodiscard]] bool discards_successor(const Survey& survey) const {
-    if (!options_.forced) return false;
-    const auto is_empty_relay = [&](const proto::LogMember& member) {
-      return member.node() != kJobStoreNode && survey.roster.is_replaced(member);
-    };
-    return options_.forced->discards_successor ||
-           (options_.forced->lost_nodes.empty() &&
-            std::ranges::none_of(survey.get_epoch_entry().new_members(), is_empty_relay));
-  }
-
   // Stands by if another job store has taken over the log. Returns whether this one needs a new ID to take it back.
   bool check_job_store(const Survey& survey, std::uint64_t store_promise) {
     if (!survey.best_node) return false;
     const proto::LogReply& store = survey.round.replies.at(kJobStoreNode);
     const proto::LogMember& member = survey.get_epoch_entry().new_members(0);
     const std::uint64_t last_epoch = survey.get_epoch_entry().epoch();
-    const bool may_stand_by = !discards_successor(survey);
-    history_.is_successor_ambiguous = false;
+    const bool may_stand_by = !options_.forced || !options_.forced->discards_successor;
     // Every coordinator of this job store seals it first.
     if (may_stand_by && history_.led_epoch > 0 && last_epoch > std::max(store_promise, history_.led_epoch) &&
         member.location() == store.location()) {
@@ -318,8 +306,6 @@ class Recovery {
     if (may_stand_by && ((has_replaced_id && member.location() != store.location()) ||
                          is_former_server(store, store_promise, survey.roster.make_members({})[0],
                                           survey.get_best_reply().summary()))) {
-      history_.is_successor_ambiguous =
-          member.location() == store.location() && have_same_timeline(member.server(), store.server());
       stand_by(store,
                fmt::format("the catalog log has replaced its job store with that at {} ({}); to return to this "
                            "one, stop the other's coordinators and run `coreset catalog-recover --discard-successor`",

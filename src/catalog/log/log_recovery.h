@@ -17,7 +17,7 @@ namespace coreset {
 struct ForcedRecovery {
   std::set<std::string> lost_nodes;
   bool accepts_data_loss = false;
-  // Returns to this job store although another has replaced it. Implied if no relay is lost or empty.
+  // Returns to this job store although another has replaced it.
   bool discards_successor = false;
 };
 
@@ -30,8 +30,6 @@ struct LeaderHistory {
   // only a forced recovery calls the relays.
   std::string standby_reason;
   std::string standby_store_reply;
-  // The successor may be another address of this server, so that a coordinator with that address can lead.
-  bool is_successor_ambiguous = false;
 };
 
 struct RecoveryOptions {

@@ -161,8 +161,7 @@ std::shared_ptr<ReplicatedLog> LeaderElection::try_open_log() {
     }
     // For a SQLite job store, no renewal would notice that the lease is lost.
     if (error.get_code() == ErrorCode::kFenced) end_term();
-    const bool may_standby_lead = is_transient || history_.is_successor_ambiguous;
-    if (may_standby_lead && duration >= kLeaseDuration && config_.coordinators.size() > 1) check_service(error.what());
+    if (is_transient && duration >= kLeaseDuration && config_.coordinators.size() > 1) check_service(error.what());
     return nullptr;
   }
 }

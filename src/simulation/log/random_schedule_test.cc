@@ -66,7 +66,7 @@ class Schedule {
       std::optional<ForcedRecovery> forced;
       if (scenario_.forces_recoveries && draw_index(3) == 0) forced = {.lost_nodes = {"r0"}};
       // An operator returns to a replaced job store.
-      if (!leader.history.standby_reason.empty() && !scenario_.erases_disks) forced.emplace();
+      if (!leader.history.standby_reason.empty() && !scenario_.erases_disks) forced = {.discards_successor = true};
       try {
         world_.open_log(leader, forced);
         logs_.push_back(leader.log);
@@ -170,7 +170,8 @@ class Schedule {
     LogWorld::Leader leader{.store = "s0"};
     for (std::size_t attempt = 0; attempt < 3; ++attempt) {
       try {
-        world_.open_log(leader, scenario_.has_two_stores ? std::optional(ForcedRecovery()) : std::nullopt);
+        world_.open_log(leader, scenario_.has_two_stores ? std::optional(ForcedRecovery{.discards_successor = true})
+                                                         : std::nullopt);
         world_.commit_entry(*leader.log);
         return;
       } catch (const Error& error) {

@@ -137,7 +137,9 @@ TEST(ClonedStoreTest, OriginalStandsByAfterItsCloneHasLed) {
 
         leader = {.store = "s0"};
         expect_standby(world, "s0");
-        world.open_log(leader, ForcedRecovery());
+        EXPECT_THAT([&] { world.open_log(leader, ForcedRecovery()); },
+                    throws_error(ErrorCode::kUnavailable, "stands by"));
+        world.open_log(leader, ForcedRecovery{.discards_successor = true});
         expect_standby(world, "s1");
       });
     }
@@ -247,7 +249,7 @@ TEST(TimelineTest, ServerLeadsAfterAnInterruptedTakeoverUnderAnotherAddress) {
   });
 }
 
-TEST(TimelineTest, OnlyASuccessorOnTheSameTimelineIsAmbiguous) {
+TEST(TimelineTest, FormerServerStandsByForASuccessorOnTheSameOrALaterTimeline) {
   for (const std::uint64_t timeline : {1, 2}) {
     run_leader(3, [&](LogWorld& world, Leader& leader) {
       restart_leader(world, leader, format_server("first", 1));
@@ -256,7 +258,6 @@ TEST(TimelineTest, OnlyASuccessorOnTheSameTimelineIsAmbiguous) {
       restart_leader(world, leader, format_server("second", timeline));
       Leader former{.store = "s1"};
       EXPECT_THAT([&] { world.open_log(former); }, throws_error(ErrorCode::kConflict, "stands by"));
-      EXPECT_EQ(former.history.is_successor_ambiguous, timeline == 1);
     });
   }
 }
