@@ -284,7 +284,9 @@ def test_repeated_recovery_of_empty_relays_keeps_the_successor(tmp_path):
 
 
 @pytest.mark.xfail(
-    strict=True, reason="the backup looks like a former server, and the other address like its successor"
+    strict=True,
+    raises=AssertionError,
+    reason="the backup looks like a former server, and the other address like its successor",
 )
 def test_coordinator_leads_on_a_restored_server_that_last_led_under_another_address(tmp_path):
     with LogCluster(tmp_path, 1, "postgresql") as cluster:
@@ -322,7 +324,9 @@ def test_former_primary_stands_by_once_the_promoted_server_has_shown_a_job(tmp_p
         assert not cluster.wait_for_recovery("main")
 
 
-@pytest.mark.xfail(strict=True, reason="only a recovery shows that the missing relay has no later log")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="only a recovery shows that the missing relay has no later log"
+)
 def test_leader_serves_while_its_only_member_relay_is_empty_and_another_relay_is_down(tmp_path):
     with LogCluster(tmp_path, 2) as cluster:
         cluster.start_nodes()

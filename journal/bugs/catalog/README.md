@@ -240,6 +240,6 @@
 | [2623](2623-former-primary-of-the-release.md) | A former primary from before the upgrade took over |
 | [2624](2624-second-damaged-table.md) | A second damaged table blocked the repair of the log |
 | [2625](2625-former-primary-in-the-host-list.md) | A former primary in the host list kept the leader unready |
-| [2680](2680-open-remainders-of-the-input-rules.md) | Open: remainders of the rules on bounds, unfinished days and compactions |
 | [2660](2660-replaced-job-store-took-over-without-consent.md) | A replaced job store took over without consent |
 | [2661](2661-three-open-outages-of-the-log.md) | Three outages of the catalog log stay open |
+| [2680](2680-open-remainders-of-the-input-rules.md) | Open: remainders of the rules on bounds, unfinished days and compactions |
