@@ -189,7 +189,12 @@ void check_coreset_forecast(const JobPlan& job_plan, std::span<const proto::Core
     throw StalePlan(fmt::format("coreset_row_count={} exceeds {} times the plan's {}", row_count, kMaxPlanGrowth,
                                 planned_row_count));
   }
-  const DeliveredError delivered = merge_outcomes(outcomes, plans.front());
+  DeliveredError delivered = merge_outcomes(outcomes, plans.front());
+  // A row that the plan samples too rarely is usually not selected. It then adds no variance to the outcome, although
+  // its anchor's factor gives its weight to other rows.
+  double expected_variance = 0;
+  for (const proto::CoresetOutcome& outcome : outcomes) expected_variance += outcome.expected_variance();
+  delivered.variance = std::max(delivered.variance, expected_variance);
   const ErrorEstimate estimate =
       job_plan.error_budget.estimate_error(merge_explained_shares(forecasts), delivered, delivered.anchor_cost);
   check_estimated_error(estimate.get_total(), job_plan.epsilon, "anchors");
