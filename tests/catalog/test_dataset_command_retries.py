@@ -81,10 +81,13 @@ def test_repetition_after_a_later_ingest_needs_a_new_key(fleet, words):
 
 
 @pytest.mark.parametrize("key", [None, "first"])
-def test_repeated_retirement_keeps_a_dataset_that_is_newer_than_the_first_attempt(fleet, key):
+@pytest.mark.parametrize("is_old_dataset_deleted", [False, True])
+def test_repeated_retirement_keeps_a_dataset_that_is_newer_than_the_first_attempt(fleet, key, is_old_dataset_deleted):
     fleet.ingest_rows(A, make_rows(10), partition="1")
     fleet.client.retire_site(A, purge=True, key=key)
     fleet.client.return_site(A)
+    if is_old_dataset_deleted:
+        fleet.client.delete_dataset("default")
     fleet.ingest_rows(A, make_rows(20), partition="2", dataset="new")
     with pytest.raises(coreset.ConflictError, match="new --key"):
         fleet.client.retire_site(A, purge=True, key=key)

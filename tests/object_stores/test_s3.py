@@ -77,6 +77,28 @@ def test_a_copy_of_a_registered_object_outlives_it(s3_server, s3_proxy, prefix_u
         assert store.client.fetch_report(store.run_job())["digest"] == digest
 
 
+def has_failed_check_everywhere(store):
+    """Whether each site's log reports that a scan could not reach its registered objects."""
+    logs = [path.read_text(errors="replace") for path in store.config_path.parent.rglob("log.jsonl")]
+    return sum("cannot verify the registered objects" in log for log in logs) == len(store.sites)
+
+
+def test_an_object_store_outage_does_not_stop_copies_of_local_rows(s3_server, s3_proxy, prefix_uri):
+    with coreset.LocalCluster(site_count=2, region_count=1, thread_count=2, input_roots=[prefix_uri]) as cluster:
+        store = Store(cluster, s3_server, s3_proxy, prefix_uri)
+        store.write_day(1)
+        store.ingest_everywhere()
+        for dataset in ("default", "local"):
+            store.client.set_copies(2, dataset=dataset)
+        wait_until(lambda: store.client.get_copies()["missing_copy_count"] == 0)
+        s3_proxy.choose_fault = lambda request: "throttle"
+        wait_until(lambda: has_failed_check_everywhere(store))
+        rows = make_embeddings(range(100))
+        coreset.ingest_rows(rows, site=store.sites[0], dataset="local", config_path=store.config_path)
+        wait_until(lambda: store.client.get_copies(dataset="local")["missing_copy_count"] == 0)
+        assert sorted(store.client.list_partitions("local")[0]["partitions"][0]["holders"]) == sorted(store.sites)
+
+
 def test_throttling_does_not_replace_a_registered_object_by_a_stored_copy(s3_server, s3_proxy, prefix_uri):
     with coreset.LocalCluster(site_count=2, region_count=1, thread_count=2, input_roots=[prefix_uri]) as cluster:
         store = Store(cluster, s3_server, s3_proxy, prefix_uri)
@@ -90,7 +112,7 @@ def test_throttling_does_not_replace_a_registered_object_by_a_stored_copy(s3_ser
             return [path for path in paths if not path.parent.parent.name.startswith("replica-")]
 
         s3_proxy.choose_fault = lambda request: "throttle"
-        wait_until(lambda: store.client.get_copies()["missing_copy_count"] > 0 or list_own_row_files())
+        wait_until(lambda: has_failed_check_everywhere(store) or list_own_row_files())
         s3_proxy.choose_fault = lambda request: None
         wait_until(lambda: store.client.get_copies()["missing_copy_count"] == 0)
         assert not list_own_row_files()

@@ -92,6 +92,52 @@ def test_a_retry_keeps_a_later_drop_at_a_site_without_a_command(table):
     assert table.count_rows() == [80, 0]
 
 
+@pytest.mark.parametrize("removal", ["delete", "replace", "retire"])
+def test_a_retry_undoes_no_later_removal_at_a_site_where_it_failed(table, tmp_path, removal):
+    table.append_days((0, 1), (1, 1))
+    table.ingest_version()
+    table.append_days((0, 2), (1, 2))
+    site_directory = sorted(table.directory.glob("store=*"))[1]
+    moved_directory = site_directory.rename(tmp_path / "moved")
+    with pytest.raises(coreset.CoresetError, match="1 of 2 sites failed"):
+        table.ingest_version()
+    moved_directory.rename(site_directory)
+    if removal == "delete":
+        table.client.delete_dataset("default")
+    elif removal == "retire":
+        table.client.retire_site(table.sites[1])
+        table.client.return_site(table.sites[1])
+    else:
+        (tmp_path / "empty").mkdir()
+        options = {"replace": True, "allow_empty": True, "id_column": "shopper"}
+        coreset.ingest_rows(tmp_path / "empty", site=table.sites[1], config_path=table.config_path, **options)
+    expected_row_counts = table.count_rows()
+    with pytest.raises(coreset.ConflictError, match="superseded"):
+        table.ingest_version()
+    assert table.count_rows() == expected_row_counts
+    table.ingest_version(key="again")
+    assert table.count_rows() == [80, 80]
+
+
+def test_exchanged_rows_are_ingested_after_the_steps_that_the_error_advises(table):
+    def write_snapshot(*first_ids):
+        days = [
+            make_shoppers(range(first_id, first_id + 40), store=site, dt="1")
+            for site, first_id in zip(table.sites, first_ids, strict=True)
+        ]
+        write_deltalake(table.directory, pa.concat_tables(days), partition_by=["store", "dt"], mode="overwrite")
+
+    write_snapshot(0, 100)
+    table.ingest_version()
+    write_snapshot(100, 0)
+    with pytest.raises(coreset.ConflictError, match="first drop them there, and then pass a new key"):
+        table.ingest_version()
+    for site in table.sites:
+        coreset.drop_partitions("1", site=site, config_path=table.config_path)
+    table.ingest_version(key="exchange")
+    assert table.count_rows() == [40, 40]
+
+
 def test_a_retry_does_not_undo_another_filter_on_the_same_snapshot(table):
     table.append_days((0, 1), (1, 2))
     table.ingest_version(partition_filter=lambda day: day == "1")

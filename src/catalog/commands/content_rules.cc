@@ -89,8 +89,9 @@ void check_other_sites_files(const DatasetCatalog& dataset, const CommandInput& 
         }
         throw Error(ErrorCode::kConflict,
                     "cannot ingest into dataset={:?} at site={}: the rows and IDs of {} are also at site={}, so they "
-                    "would count twice; to move them, first drop them there",
-                    input.context.dataset, input.context.site, file.name(), owner->name);
+                    "would count twice; to move them, first drop them there{}",
+                    input.context.dataset, input.context.site, file.name(), owner->name,
+                    input.command.has_table() ? ", and then pass a new key" : "");
       }
     }
   }

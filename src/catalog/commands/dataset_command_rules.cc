@@ -53,7 +53,17 @@ void check_not_superseded(const CatalogState& state, std::span<const std::string
     });
   };
   if (identity.key.empty() && !is_destructive(entry)) return;
-  if (std::ranges::none_of(scope, has_earlier_attempt)) return;
+  // `scope` omits the datasets that were deleted, which may have the only record of an earlier attempt.
+  const auto has_attempt_before_deletion = [&](const std::string& name) {
+    return has_earlier_attempt(name) &&
+           std::ranges::contains(state.get_dataset(name).commands | std::views::values,
+                                 proto::DatasetCommand::KIND_DELETE, &proto::DatasetCommand::kind);
+  };
+  if (std::ranges::none_of(scope, has_earlier_attempt) &&
+      (command.site().empty() ||
+       std::ranges::none_of(state.get_datasets() | std::views::keys, has_attempt_before_deletion))) {
+    return;
+  }
   throw Error(ErrorCode::kConflict,
               "{}: {}, and repeating it would undo later commands; nothing was changed. If this is no late retry, pass "
               "a new --key",

@@ -28,6 +28,20 @@ bool is_superseded(const DatasetCatalog& dataset, const CommandInput& input) {
   });
 }
 
+// Whether a deletion, a retirement or a replacement has removed the site's rows after `first_index`.
+bool has_later_removal(const DatasetCatalog& dataset, const CommandInput& input, std::uint64_t first_index) {
+  const auto is_removal = [&](const auto& entry) {
+    const proto::DatasetCommand& command = entry.second;
+    return command.kind() == proto::DatasetCommand::KIND_DELETE ||
+           (command.site() == input.context.site && command.kind() != proto::DatasetCommand::KIND_RETURN);
+  };
+  if (std::any_of(dataset.commands.upper_bound(first_index), dataset.commands.end(), is_removal)) return true;
+  // touch_all_index is also set by a site's return, which removes no rows, and by table calls, which is_superseded
+  // orders.
+  return input.site.touch_all_index > first_index && !dataset.commands.contains(input.site.touch_all_index) &&
+         dataset.table_history.find_first_index(input.context.site, input.site.table.selection()) < first_index;
+}
+
 // A call counts from its first commit on, also at a site that it did not reach and where its key is therefore new.
 // Other calls are left to is_superseded: as replacements, they set no name's touch_index.
 void check_keeps_later_commands(const DatasetCatalog& dataset, const CommandInput& input,
@@ -38,9 +52,9 @@ void check_keeps_later_commands(const DatasetCatalog& dataset, const CommandInpu
   if (first_index == 0 || input.command.has_if_version()) return;
   const auto& commits = input.site.version_commits;
   const auto later_commit = std::ranges::upper_bound(commits, first_index, {}, &VersionCommit::index);
-  const auto check_name = [&](const std::string& name, bool has_later_rows) {
+  const auto check_name = [&](const std::string& name, bool has_later_change) {
     const auto state = input.site.names.find(name);
-    if (!has_later_rows && (state == input.site.names.end() || state->second.touch_index <= first_index)) return;
+    if (!has_later_change && (state == input.site.names.end() || state->second.touch_index <= first_index)) return;
     throw Error(ErrorCode::kConflict,
                 "cannot ingest table_id={} into dataset={:?} at site={}: a later command on partition={} has "
                 "superseded this call; nothing was changed. If this is no late retry, pass a new key",
@@ -51,8 +65,9 @@ void check_keeps_later_commands(const DatasetCatalog& dataset, const CommandInpu
     check_name(stored.name(), stored.table_id().empty() && stored.row_count() > 0 && later_commit != commits.end() &&
                                   stored.added_version() >= later_commit->version);
   }
+  const bool is_removed_later = has_later_removal(dataset, input, first_index);
   for (const MatchedPut& put : difference.puts) {
-    if (put.effect == PutEffect::kAddition) check_name(put.name, false);
+    if (put.effect == PutEffect::kAddition) check_name(put.name, is_removed_later);
   }
 }
 

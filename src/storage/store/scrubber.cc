@@ -159,6 +159,7 @@ bool Scrubber::scan_dataset(const HeldDataset& held, bool is_requested, DatasetS
       watermark_index < std::exchange(state.watermark_index, watermark_index) || !view || is_requested;
   // An object that cannot be checked delays neither the local ones nor their report.
   std::exception_ptr failure;
+  bool is_object_store_unavailable = false;
   if (view) {
     DatasetListing listing = context.directory.list_files();
     // A job may be waiting, so it is not delayed by reading the other objects.
@@ -170,16 +171,24 @@ bool Scrubber::scan_dataset(const HeldDataset& held, bool is_requested, DatasetS
       object_ids.insert(live.object_id());
       if (suspect_ids.empty() ? is_requested : suspect_ids.contains(live.object_id()))
         state.requested_object_ids.insert(live.object_id());
-      // Each request to an unavailable object store retries for seconds, and the node's error must not wait for all.
+      // Each request to an unavailable object store retries for seconds, and the scan must not wait for all.
       const auto known = state.objects.find(live.object_id());
-      if (failure && known != state.objects.end() && count_remote_files(known->second.registered_files) > 0) continue;
+      if (is_object_store_unavailable && known != state.objects.end() &&
+          count_remote_files(known->second.registered_files) > 0)
+        continue;
       try {
         scan_object(context, *view, live, listing.objects[live.object_id()],
                     state.requested_object_ids.contains(live.object_id()), state);
         state.requested_object_ids.erase(live.object_id());
       } catch (const Error& error) {
         if (error.get_code() == ErrorCode::kCancelled) throw;
-        failure = std::current_exception();
+        if (error.get_code() != ErrorCode::kUnavailable) {
+          failure = std::current_exception();
+        } else if (!std::exchange(is_object_store_unavailable, true)) {
+          // scan_object reports a disk's kUnavailable as damage, so this is an object store's, and the disk is usable.
+          spdlog::warn("cannot verify the registered objects of site={} in dataset={:?}: {}", held.site, held.dataset,
+                       error.what());
+        }
       }
     }
     std::erase_if(state.objects, [&](const auto& entry) { return !object_ids.contains(entry.first); });
