@@ -243,3 +243,7 @@
 | [2660](2660-replaced-job-store-took-over-without-consent.md) | A replaced job store took over without consent |
 | [2661](2661-three-open-outages-of-the-log.md) | Three outages of the catalog log stay open |
 | [2680](2680-open-remainders-of-the-input-rules.md) | Open: remainders of the rules on bounds, unfinished days and compactions |
+| [2670](2670-a-repeated-retirement-missed-a-deleted-dataset.md) | A repeated retirement erased a new dataset after the earlier one was deleted |
+| [2671](2671-a-tables-retry-undid-a-deletion.md) | A table call's retry undid a deletion or a replacement |
+| [2672](2672-the-remedy-for-exchanged-rows-was-refused.md) | The documented remedy for exchanged rows was refused |
+| [2673](2673-an-object-store-outage-stopped-all-copying.md) | An object store's outage stopped all copying |
