@@ -11,7 +11,6 @@ from harness.product import DEFAULT_EPSILON
 HEAVY_WEIGHT = 1000
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a region's mean of its training rows has all its weight")
 def test_cold_coreset_holds_epsilon_with_light_rows_of_tight_segments_in_another_region(tmp_path):
     """Heavy rows of 20 tight segments are in the west. The east has light rows of them, and 50 distant rows."""
     random = np.random.default_rng(5)

@@ -86,7 +86,7 @@ std::string MomentEncoder::encode_sums(const proto::CenterUpdate& update, Float6
   Matrix changes(listed.size(), centers.dimension);
   std::vector<double> units(listed.size());
   std::vector<float> tolerances(listed.size());
-  clusters.visit_means(totals, listed, [&](std::size_t index, std::span<const double> mean) {
+  clusters.visit_means(totals, centers, listed, [&](std::size_t index, std::span<const double> mean) {
     const std::uint32_t cluster = listed[index];
     const double weight = totals.weights[cluster];
     const double unit = units[index] = get_sum_unit(weight, weights_[cluster], total_weights_[cluster]);

@@ -22,7 +22,8 @@ void ClusterTotals::add_part(const ClusterTotals& part) {
     std::ranges::transform(sums, values, sums.begin(), std::plus());
   };
   add_values(weights, part.weights);
-  add_values(training_weights, part.training_weights);
+  for (std::size_t cluster = 0; cluster < weights.size(); ++cluster)
+    fitted_clusters[cluster].add_part(part.fitted_clusters[cluster]);
   add_values(costs, part.costs);
   add_values(variances, part.variances);
   add_values(changed_row_counts, part.changed_row_counts);
@@ -61,17 +62,16 @@ ClusterTotals ReservoirClusters::sum_rows(std::size_t begin, std::size_t end, co
     const RowRole role = get_row_role(is_certain_row(reservoir_.relative_variances[row], reservoir_.sample_counts[row]),
                                       reservoir_.dither_seeds[row]);
     const double weight = reservoir_.weights[row];
-    const double training_weight = weight * get_training_factor(role);
     const double cost = weight * std::max(0.0F, assignment.costs[row] - reservoir_.noise_costs[row]);
     totals.weights[label] += weight;
-    totals.training_weights[label] += training_weight;
+    totals.fitted_clusters[label].add_row(role, weight, assignment.costs[row]);
     totals.costs[label] += cost;
     totals.variances[label] += weight * cost;
     totals.is_estimate[label] |= role != RowRole::kCertain ? 1 : 0;
     totals.validated_cost.add_row(role, 1 - reservoir_.relative_variances[row],
                                   reservoir_.dither_seeds[row] / kValidationPeriod, cost);
     if (!has_labels_) {
-      training_weights_[row] = training_weight;
+      training_weights_[row] = weight * get_training_factor(role);
     } else if (labels_[row] == label) {
       continue;
     } else {
@@ -91,7 +91,8 @@ ClusterTotals ReservoirClusters::sum_rows(std::size_t begin, std::size_t end, co
   return totals;
 }
 
-void ReservoirClusters::visit_means(const ClusterTotals& totals, std::span<const std::uint32_t> clusters,
+void ReservoirClusters::visit_means(const ClusterTotals& totals, Float64MatrixView centers,
+                                    std::span<const std::uint32_t> clusters,
                                     const std::function<void(std::size_t, std::span<const double>)>& visit) const {
   std::vector<std::uint8_t> is_listed(totals.weights.size());
   for (const std::uint32_t cluster : clusters) is_listed[cluster] = 1;
@@ -99,17 +100,21 @@ void ReservoirClusters::visit_means(const ClusterTotals& totals, std::span<const
       is_listed.size(), labels_.size(), kMinChunkRowCount, [&](std::size_t begin, std::size_t end, const auto& emit) {
         for (std::size_t row = begin; row < end; ++row) {
           const std::uint32_t label = labels_[row];
-          if (is_listed[label] != 0 && (training_weights_[row] > 0 || totals.training_weights[label] == 0))
+          if (is_listed[label] != 0 && (training_weights_[row] > 0 || !totals.fitted_clusters[label].has_fitted_row()))
             emit(label, row);
         }
       });
   const auto get_rows = [&](std::size_t index) {
     const std::uint32_t cluster = clusters[index];
-    const Buffer<double>& weights = totals.training_weights[cluster] > 0 ? training_weights_ : reservoir_.weights;
+    const Buffer<double>& weights =
+        totals.fitted_clusters[cluster].has_fitted_row() ? training_weights_ : reservoir_.weights;
     return WeightedIndexes{rows.get_items(cluster), weights};
   };
-  visit_moments(reservoir_.points, {}, clusters.size(), get_rows,
-                [&](std::size_t index, const RowMoments& moments) { visit(index, moments.mean); });
+  visit_moments(reservoir_.points, {}, clusters.size(), get_rows, [&](std::size_t index, const RowMoments& moments) {
+    std::vector<double> mean = moments.mean;
+    totals.fitted_clusters[clusters[index]].limit_mean(mean, centers.get_row(clusters[index]));
+    visit(index, mean);
+  });
 }
 
 }  // namespace coreset

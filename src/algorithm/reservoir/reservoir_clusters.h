@@ -6,6 +6,7 @@
 #include <span>
 #include <vector>
 
+#include "algorithm/clusters/fitted_cluster.h"
 #include "algorithm/clusters/validation.h"
 #include "algorithm/reservoir/reservoir.h"
 #include "kernels/nearest/center_index.h"
@@ -16,7 +17,7 @@ namespace coreset {
 struct ClusterTotals {
   explicit ClusterTotals(std::size_t cluster_count = 0)
       : weights(cluster_count),
-        training_weights(cluster_count),
+        fitted_clusters(cluster_count),
         costs(cluster_count),
         variances(cluster_count),
         changed_row_counts(cluster_count),
@@ -26,7 +27,7 @@ struct ClusterTotals {
 
   // Of all rows of each cluster.
   std::vector<double> weights;
-  std::vector<double> training_weights;
+  std::vector<FittedCluster> fitted_clusters;
   std::vector<double> costs;
   std::vector<double> variances;                  // As sum_sampling_variances().
   std::vector<std::uint32_t> changed_row_counts;  // That joined or left it in this round.
@@ -48,9 +49,9 @@ class ReservoirClusters {
                                                const CenterSet& center_set);
 
   // Calls visit(i, mean) concurrently for each clusters[i], and reads only their rows. `totals` is the last result of
-  // measure_clusters(). A mean excludes the validation rows, unless its cluster has no other, and is empty if it has
-  // none.
-  void visit_means(const ClusterTotals& totals, std::span<const std::uint32_t> clusters,
+  // measure_clusters(), at `centers`. A mean is that of a FittedCluster, or else of the validation rows, and is empty
+  // without rows.
+  void visit_means(const ClusterTotals& totals, Float64MatrixView centers, std::span<const std::uint32_t> clusters,
                    const std::function<void(std::size_t index, std::span<const double> mean)>& visit) const;
 
  private:

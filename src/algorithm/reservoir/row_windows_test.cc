@@ -69,7 +69,7 @@ TEST_F(RowWindowsTest, RefinementTakesFewPassesAndKeepsItsLabelsAndMeans) {
     for (std::size_t round = 0; round < 3; ++round) {
       const ClusterTotals totals = clusters.measure_clusters(tracker.get_assignment(), centers, CenterSet(centers));
       Float64Matrix means = centers;
-      clusters.visit_means(totals, listed, [&](std::size_t index, std::span<const double> mean) {
+      clusters.visit_means(totals, centers, listed, [&](std::size_t index, std::span<const double> mean) {
         std::ranges::copy(mean, means.get_row(index).begin());
       });
       centers = std::move(means);

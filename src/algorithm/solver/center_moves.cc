@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "algorithm/clusters/center_arithmetic.h"
+#include "algorithm/clusters/fitted_cluster.h"
 #include "algorithm/clusters/underflow.h"
 #include "algorithm/solver/cost_comparison.h"
 #include "base/parallel.h"
@@ -28,24 +29,27 @@ bool is_well_sampled(const MergedClusters& clusters, std::size_t cluster) {
          kMinWellSampledRowCount * clusters.variances[cluster];
 }
 
-// The weights and costs are those of all rows. The means exclude the validation rows of each cluster that has others.
+// The weights and costs are those of all rows. A mean is that of a FittedCluster, or else of the validation rows.
 Float64Moments compute_fitted_moments(const CoresetSample& sample, const Assignment& assignment,
                                       Float64MatrixView centers) {
   std::vector<double> fitted_weights = sample.rows.weights;
   std::vector<double> weights(centers.row_count);
   std::vector<double> costs(centers.row_count);
-  std::vector<std::uint8_t> has_fitted_row(centers.row_count);
+  std::vector<FittedCluster> clusters(centers.row_count);
   for (std::size_t row = 0; row < fitted_weights.size(); ++row) {
     const std::uint32_t label = assignment.labels[row];
     weights[label] += fitted_weights[row];
     costs[label] += fitted_weights[row] * assignment.costs[row];
-    if (sample.roles[row] != RowRole::kValidation) has_fitted_row[label] = 1;
+    clusters[label].add_row(sample.roles[row], fitted_weights[row], assignment.costs[row]);
   }
   for (std::size_t row = 0; row < fitted_weights.size(); ++row) {
-    if (has_fitted_row[assignment.labels[row]] != 0) fitted_weights[row] *= get_training_factor(sample.roles[row]);
+    if (clusters[assignment.labels[row]].has_fitted_row())
+      fitted_weights[row] *= get_training_factor(sample.roles[row]);
   }
-  return {std::move(weights), compute_cluster_moments(sample.rows.points, fitted_weights, assignment, centers).means,
-          std::move(costs)};
+  Float64Matrix means = compute_cluster_moments(sample.rows.points, fitted_weights, assignment, centers).means;
+  for (std::size_t cluster = 0; cluster < clusters.size(); ++cluster)
+    clusters[cluster].limit_mean(means.get_row(cluster), centers.get_row(cluster));
+  return {std::move(weights), std::move(means), std::move(costs)};
 }
 
 }  // namespace
