@@ -29,7 +29,17 @@ struct ApiClient::State {
         options(std::move(client_options)),
         token_path(get_api_token_path(config)),
         http_client(config, options.site.empty() ? nullptr : &config.get_node(NodeRole::kSite, options.site)) {
-    if (options.site.empty()) *last_token.lock() = load_token(token_path);
+    if (options.site.empty()) {
+      *last_token.lock() = load_token(token_path);
+      return;
+    }
+    const std::string& region = config.get_node(NodeRole::kSite, options.site).region;
+    for (NodeConfig& coordinator : coordinators) {
+      const auto route = std::ranges::find_if(config.emulated_routes, [&](const EmulatedRoute& other) {
+        return other.region == region && other.target == coordinator.address;
+      });
+      if (route != config.emulated_routes.end()) coordinator.address = route->address;
+    }
   }
 
   // Follows a replacement of the token's file, during which the file may be missing or empty.

@@ -88,10 +88,13 @@ Json describe_local_cluster(const LocalCluster& cluster) {
                      {"downstream_bytes", status.bytes.downstream},
                      {"upstream_bytes", status.bytes.upstream}});
   }
-  const LocalByteTotals bytes = cluster.get_byte_totals();
+  const auto encode_totals = [](const LocalByteTotals& bytes) {
+    return Json{{"total", bytes.total}, {"cross_region", bytes.cross_region}};
+  };
   return {{"config", cluster.get_config_path()},
           {"process_id", ::getpid()},
-          {"bytes", {{"total", bytes.total}, {"cross_region", bytes.cross_region}}},
+          {"bytes", encode_totals(cluster.get_byte_totals())},
+          {"site_api_bytes", encode_totals(cluster.get_site_api_byte_totals())},
           {"regions", std::move(regions)},
           {"nodes", std::move(nodes)}};
 }

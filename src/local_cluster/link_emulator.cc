@@ -92,6 +92,7 @@ struct Route {
   Link& link;
   Tcp::endpoint target;
   std::uint16_t port = 0;
+  bool is_reversed = false;
   std::atomic<LinkState> state = LinkState::kUp;
   std::atomic<std::uint64_t> downstream_bytes = 0;
   std::atomic<std::uint64_t> upstream_bytes = 0;
@@ -106,8 +107,10 @@ class Connection : public std::enable_shared_from_this<Connection> {
       : route_(route),
         client_(std::move(client)),
         server_(route.executor),
-        downstream_{client_, server_, route.link.downstream, route.downstream_bytes},
-        upstream_{server_, client_, route.link.upstream, route.upstream_bytes} {}
+        downstream_{client_, server_, route.is_reversed ? route.link.upstream : route.link.downstream,
+                    route.downstream_bytes},
+        upstream_{server_, client_, route.is_reversed ? route.link.downstream : route.link.upstream,
+                  route.upstream_bytes} {}
 
   void start() { spawn(connect_to_target()); }
 
@@ -321,7 +324,7 @@ std::size_t LinkEmulator::add_link(const LinkShape& shape) {
   return state_->links.size() - 1;
 }
 
-std::size_t LinkEmulator::add_route(std::size_t link_index, const Address& target) {
+std::size_t LinkEmulator::add_route(std::size_t link_index, const Address& target, bool is_reversed) {
   SystemError error;
   const asio::ip::address host = asio::ip::make_address(target.host, error);
   check_argument(!error && host.is_loopback(), "cannot emulate a link to {}: expected a loopback IP address",
@@ -332,7 +335,7 @@ std::size_t LinkEmulator::add_route(std::size_t link_index, const Address& targe
     Tcp::acceptor acceptor(state_->loops[route_index % state_->loops.size()].context,
                            Tcp::endpoint(asio::ip::address_v4::loopback(), 0));
     Route& route = state_->routes.emplace_back(state_->links.at(link_index), Tcp::endpoint(host, target.port),
-                                               acceptor.local_endpoint().port());
+                                               acceptor.local_endpoint().port(), is_reversed);
     route.executor = acceptor.get_executor();
     asio::co_spawn(route.executor, accept_connections(route, std::move(acceptor)), asio::detached);
   } catch (const boost::system::system_error& failure) {

@@ -39,8 +39,9 @@ class LinkEmulator {
 
   // Returns the link's index. Throws kInvalidArgument if a value of `shape` is negative or not finite.
   std::size_t add_link(const LinkShape& shape);
-  // Listens on a free port and returns the route's index. `target` must be a loopback address.
-  std::size_t add_route(std::size_t link_index, const Address& target);
+  // Listens on a free port and returns the route's index. `target` must be a loopback address. The targets of
+  // reversed routes are at the link's other end.
+  std::size_t add_route(std::size_t link_index, const Address& target, bool is_reversed = false);
 
   [[nodiscard]] Address get_route_address(std::size_t route_index) const;
   [[nodiscard]] RouteBytes get_route_bytes(std::size_t route_index) const;

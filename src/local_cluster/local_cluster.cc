@@ -117,18 +117,25 @@ struct LocalCluster::State {
     FileDescriptor port_reservation;
     fs::path log_path;
     std::optional<std::size_t> route_index;
-    bool is_cross_region = false;
     std::size_t process_index = 0;
   };
 
+  struct CountedRoute {
+    std::size_t index = 0;
+    bool is_cross_region = false;
+  };
+
   // Coordinators have no `link_index`.
-  NodeConfig add_node(NodeConfig node, std::optional<std::size_t> link_index) {
+  NodeConfig add_node(NodeConfig node, std::optional<std::size_t> link_index, bool is_cross_region = false) {
     const fs::path node_directory = directory / "nodes" / make_file_name(node.name);
     Node& entry = nodes[node.name];
     entry.log_path = node_directory / "log.jsonl";
     entry.port_reservation = bind_socket({.host = kLoopbackHost});
     node.listen_address = {.host = kLoopbackHost, .port = get_bound_port(entry.port_reservation)};
-    if (link_index) entry.route_index = emulator.add_route(*link_index, node.listen_address);
+    if (link_index) {
+      entry.route_index = emulator.add_route(*link_index, node.listen_address);
+      node_routes.push_back({*entry.route_index, is_cross_region});
+    }
     node.address = entry.route_index ? emulator.get_route_address(*entry.route_index) : node.listen_address;
     if (node.role != NodeRole::kCoordinator) node.directory = node_directory / "store";
     return node;
@@ -165,8 +172,13 @@ struct LocalCluster::State {
         region.relays.push_back(add_node({.name = fmt::format("{}-relay-{}", name, index),
                                           .role = NodeRole::kRelay,
                                           .thread_count = options.thread_count},
-                                         region_links[name]));
-        nodes[region.relays.back().name].is_cross_region = !region.is_local;
+                                         region_links[name], !region.is_local));
+      }
+      for (const NodeConfig& coordinator : topology.coordinators) {
+        const std::size_t route_index =
+            emulator.add_route(region_links[name], coordinator.address, /*is_reversed=*/true);
+        site_api_routes.push_back({route_index, !region.is_local});
+        topology.emulated_routes.push_back({name, coordinator.address, emulator.get_route_address(route_index)});
       }
       for (const std::string& site : sites) {
         region.sites.push_back(add_node({.name = escape_name(site),
@@ -187,6 +199,7 @@ struct LocalCluster::State {
 
   // Leaves an earlier file in place if `topology` is invalid.
   void store_config(const ClusterConfig& topology) {
+    replace_small_file(get_emulated_routes_path(config_path), format_emulated_routes(topology.emulated_routes));
     const fs::path pending_path = config_path.string() + ".pending";
     replace_small_file(pending_path, format_cluster_config(topology, config_path));
     config = load_cluster_config(pending_path);
@@ -235,6 +248,16 @@ struct LocalCluster::State {
     return region_links.at(config.get_region(name).name);
   }
 
+  [[nodiscard]] LocalByteTotals sum_route_bytes(const std::vector<CountedRoute>& routes) const {
+    LocalByteTotals totals;
+    for (const auto& [index, is_cross_region] : routes) {
+      const RouteBytes bytes = emulator.get_route_bytes(index);
+      totals.total += bytes.downstream + bytes.upstream;
+      if (is_cross_region) totals.cross_region += bytes.downstream + bytes.upstream;
+    }
+    return totals;
+  }
+
   fs::path directory;
   fs::path config_path;
   // Released after the processes have ended.
@@ -242,6 +265,8 @@ struct LocalCluster::State {
   ClusterConfig config;
   std::map<std::string, Node> nodes;
   std::map<std::string, std::size_t> region_links;
+  std::vector<CountedRoute> node_routes;
+  std::vector<CountedRoute> site_api_routes;
   LinkEmulator emulator;
   std::optional<ProcessSupervisor> supervisor;
 };
@@ -279,21 +304,20 @@ LocalCluster::LocalCluster(const LocalClusterOptions& options) : state_(std::mak
   for (const NodeConfig* node : state_->config.list_nodes()) state_->wait_until_ready(*node);
 }
 
-LocalCluster::~LocalCluster() = default;
+LocalCluster::~LocalCluster() {
+  state_->supervisor.reset();
+  std::error_code ignored;
+  fs::remove(get_emulated_routes_path(state_->config_path), ignored);
+}
 
 const ClusterConfig& LocalCluster::get_config() const { return state_->config; }
 
 const fs::path& LocalCluster::get_config_path() const { return state_->config_path; }
 
-LocalByteTotals LocalCluster::get_byte_totals() const {
-  LocalByteTotals totals;
-  for (const auto& [name, node] : state_->nodes) {
-    if (!node.route_index) continue;
-    const RouteBytes bytes = state_->emulator.get_route_bytes(*node.route_index);
-    totals.total += bytes.downstream + bytes.upstream;
-    if (node.is_cross_region) totals.cross_region += bytes.downstream + bytes.upstream;
-  }
-  return totals;
+LocalByteTotals LocalCluster::get_byte_totals() const { return state_->sum_route_bytes(state_->node_routes); }
+
+LocalByteTotals LocalCluster::get_site_api_byte_totals() const {
+  return state_->sum_route_bytes(state_->site_api_routes);
 }
 
 LocalNodeStatus LocalCluster::get_node_status(const std::string& node) const {

@@ -61,7 +61,7 @@ struct LocalNodeStatus {
   RouteBytes bytes;
 };
 
-// What the emulator has carried in both directions. API traffic bypasses it.
+// What the emulator has carried in both directions.
 struct LocalByteTotals {
   std::uint64_t total = 0;
   std::uint64_t cross_region = 0;
@@ -83,13 +83,16 @@ class LocalCluster {
 
   [[nodiscard]] const ClusterConfig& get_config() const;
   [[nodiscard]] const std::filesystem::path& get_config_path() const;
+  // Of the calls to relays and sites.
   [[nodiscard]] LocalByteTotals get_byte_totals() const;
+  // Of the sites' and their commands' requests to the coordinators. Other clients bypass the emulator.
+  [[nodiscard]] LocalByteTotals get_site_api_byte_totals() const;
 
   // These throw kNotFound for an unknown name.
   [[nodiscard]] LocalNodeStatus get_node_status(const std::string& node) const;
   // Affects the connections to one relay or site.
   void set_node_state(const std::string& node, LinkState state);
-  // Affects the link between the coordinators and a region's relays.
+  // Affects the link between the coordinators and a region's relays and sites.
   void set_region_state(const std::string& region, LinkState state);
   [[nodiscard]] LinkState get_region_state(const std::string& region) const;
 

@@ -249,7 +249,22 @@ toml::table parse_toml_file(const fs::path& path) {
   }
 }
 
+std::vector<EmulatedRoute> load_emulated_routes(const fs::path& path) {
+  if (!fs::exists(path)) return {};
+  const toml::table document = parse_toml_file(path);
+  std::vector<EmulatedRoute> routes;
+  for (const TableReader& table :
+       TableReader(document, path, {"routes"}).read_tables("routes", {"region", "target", "address"})) {
+    routes.push_back({table.read_string("region"), table.read_address("target"), table.read_address("address")});
+  }
+  return routes;
+}
+
 }  // namespace
+
+fs::path get_emulated_routes_path(const fs::path& config_path) {
+  return config_path.parent_path() / "emulated_routes.toml";
+}
 
 std::string_view get_role_name(NodeRole role) {
   if (role == NodeRole::kCoordinator) return "coordinator";
@@ -300,6 +315,7 @@ ClusterConfig load_cluster_config(const fs::path& path) {
       .job_store = read_job_store(root),
       .limits = read_limits(root),
       .coordinators = node_reader.read_nodes(root, NodeRole::kCoordinator, ""),
+      .emulated_routes = load_emulated_routes(get_emulated_routes_path(absolute_path)),
   };
   if (config.coordinators.size() > 1 && config.job_store.postgresql_url.empty()) {
     root.fail("coordinators", fmt::format("has {} entries, but standby coordinators require job_store.postgresql_url",

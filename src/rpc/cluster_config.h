@@ -89,6 +89,15 @@ struct ClusterLimits {
   bool operator==(const ClusterLimits&) const = default;
 };
 
+// A local cluster's link emulator forwards `address` to the coordinator at `target`, for the sites of `region`.
+struct EmulatedRoute {
+  std::string region;
+  Address target;
+  Address address;
+
+  bool operator==(const EmulatedRoute&) const = default;
+};
+
 // The cluster's membership and limits, as specified in docs/configuration.md. All paths are absolute.
 struct ClusterConfig {
   std::filesystem::path credentials_directory;
@@ -98,6 +107,8 @@ struct ClusterConfig {
   std::vector<NodeConfig> coordinators;
   // At least one, in ascending order of name.
   std::vector<RegionConfig> regions;
+  // From the file at get_emulated_routes_path, which exists only while a local cluster runs.
+  std::vector<EmulatedRoute> emulated_routes;
 
   // Returns coordinators, then each region's relays and sites. The pointers refer to this object.
   [[nodiscard]] std::vector<const NodeConfig*> list_nodes() const;
@@ -114,5 +125,8 @@ struct ClusterConfig {
 // Returns the text of a file at `path` that loads as `config`. Paths below the file's directory are written relative
 // to it, so that the directory can be moved.
 [[nodiscard]] std::string format_cluster_config(const ClusterConfig& config, const std::filesystem::path& path);
+
+[[nodiscard]] std::filesystem::path get_emulated_routes_path(const std::filesystem::path& config_path);
+[[nodiscard]] std::string format_emulated_routes(const std::vector<EmulatedRoute>& routes);
 
 }  // namespace coreset

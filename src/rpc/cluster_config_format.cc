@@ -42,6 +42,12 @@ toml::array format_nodes(const std::vector<NodeConfig>& nodes, const fs::path& b
   return array;
 }
 
+std::string format_document(const toml::table& document) {
+  std::ostringstream text;
+  text << toml::toml_formatter(document, toml::format_flags::allow_unicode_strings) << '\n';
+  return text.str();
+}
+
 }  // namespace
 
 std::string format_cluster_config(const ClusterConfig& config, const fs::path& path) {
@@ -72,9 +78,16 @@ std::string format_cluster_config(const ClusterConfig& config, const fs::path& p
       {"coordinators", format_nodes(config.coordinators, base_directory)},
       {"regions", std::move(regions)},
   };
-  std::ostringstream text;
-  text << toml::toml_formatter(document, toml::format_flags::allow_unicode_strings) << '\n';
-  return text.str();
+  return format_document(document);
+}
+
+std::string format_emulated_routes(const std::vector<EmulatedRoute>& routes) {
+  toml::array array;
+  for (const auto& [region, target, address] : routes) {
+    array.push_back(
+        toml::table{{"region", region}, {"target", format_address(target)}, {"address", format_address(address)}});
+  }
+  return format_document(toml::table{{"routes", std::move(array)}});
 }
 
 }  // namespace coreset

@@ -211,8 +211,11 @@ void run_status(const ClusterOptions& options) {
     fmt::print("Link to {} ({}): {}\n", format_cell(region["name"]),
                region["is_local"].get<bool>() ? "local" : "remote", format_cell(region["state"]));
   }
-  fmt::print("Bytes: {} in total, {} between regions\nConfiguration: {}\n", format_cell(status["bytes"]["total"]),
-             format_cell(status["bytes"]["cross_region"]), format_cell(status["config"]));
+  for (const auto& [title, key] : {std::pair("Bytes", "bytes"), {"Sites' API bytes", "site_api_bytes"}}) {
+    fmt::print("{}: {} in total, {} between regions\n", title, format_cell(status[key]["total"]),
+               format_cell(status[key]["cross_region"]));
+  }
+  fmt::print("Configuration: {}\n", format_cell(status["config"]));
 }
 
 void run_down(const ClusterOptions& options) {

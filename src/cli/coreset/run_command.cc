@@ -45,8 +45,8 @@ struct IngestTotals {
 };
 
 // The first failure stops the other sites and is the one that is thrown.
-IngestTotals ingest_sites(const ClusterConfig& config, ApiClient& client, const std::vector<SiteInput>& sites,
-                          const ReaderOptions& reader, const std::stop_token& interrupt) {
+IngestTotals ingest_sites(const ClusterConfig& config, const std::vector<SiteInput>& sites, const ReaderOptions& reader,
+                          const std::stop_token& interrupt) {
   std::stop_source stop_source;
   const std::stop_callback forward_interrupt(interrupt, [&] { stop_source.request_stop(); });
   SiteIngestOptions options;
@@ -64,6 +64,7 @@ IngestTotals ingest_sites(const ClusterConfig& config, ApiClient& client, const 
     if (stop_source.stop_requested()) return;
     const SiteInput& site = sites[index];
     try {
+      ApiClient client(config, {.stop_token = interrupt, .site = site.site});
       const IngestReport report =
           site.files.empty() ? IngestReport() : ingest_site(config, client, site.site, site.files, options);
       const std::scoped_lock lock(mutex);
@@ -135,7 +136,7 @@ void run_local_job(RunOptions options) {
   ApiClient client(cluster.get_config(), {.stop_token = interrupt});
 
   const auto ingest_start = std::chrono::steady_clock::now();
-  const IngestTotals totals = ingest_sites(cluster.get_config(), client, input.sites, options.reader, interrupt);
+  const IngestTotals totals = ingest_sites(cluster.get_config(), input.sites, options.reader, interrupt);
   const std::chrono::duration<double> ingest_time = std::chrono::steady_clock::now() - ingest_start;
   if (totals.skipped_row_count > 0) {
     fmt::print(stderr, "warning: skipped {} invalid rows, such as {}\n", totals.skipped_row_count,
