@@ -58,8 +58,12 @@ struct ApiClient::State {
     request.headers.emplace("content-type", "application/json");
     request.headers.emplace(kProtocolVersionHeader, std::to_string(kProtocolVersion));
     if (!options.keeps_connections) request.headers.emplace("connection", "close");
-    const HttpCallOptions call_options{
-        .progress_timeout = progress_timeout + wait_time, .body_sink = body_sink, .stop_token = options.stop_token};
+    // Every site may send a command at once, and the leader plans one at a time.
+    const int stall_factor = options.site.empty() ? 1 : kStallTimeoutFactor;
+    const HttpCallOptions call_options{.progress_timeout = progress_timeout + wait_time,
+                                       .stall_timeout = stall_factor * progress_timeout + wait_time,
+                                       .body_sink = body_sink,
+                                       .stop_token = options.stop_token};
     Runtime& runtime = get_system_runtime();
     std::optional<Milliseconds> first_failure_time;
     // Attempts after retry_seconds: each coordinator gets one, since a single timeout may have used up the period.

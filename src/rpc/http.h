@@ -55,7 +55,7 @@ struct HttpTarget {
 // Percent-encodes one path segment or query value.
 [[nodiscard]] std::string encode_url_component(std::string_view text);
 
-// May block, and is called concurrently. An exception becomes status 500.
+// May block, and is called concurrently. An exception becomes status 500. Heartbeats carry its report_progress calls.
 using HttpHandler = std::function<HttpResponse(const HttpRequest& request)>;
 
 struct HttpServerOptions {
@@ -64,7 +64,10 @@ struct HttpServerOptions {
   std::uint64_t max_authenticated_body_bytes = std::uint64_t{512} << 20;
   std::function<bool(const HttpRequest&)> is_authenticated = [](const HttpRequest&) { return false; };
   std::size_t max_connection_count = 512;
-  // Limits a handshake, the arrival of a whole request, a pause between requests, and a pause in reading a response.
+  // Of each region's sites' requests with "expect: 100-continue". The others wait before they send their bodies, so
+  // requests finish one after another on a shared link, and a fault interrupts only so many.
+  std::ptrdiff_t max_upload_count = 16;
+  // Limits a handshake, the arrival of a header or of a whole unauthenticated request, and any pause of the client.
   Milliseconds timeout{30'000};
 };
 
@@ -87,8 +90,11 @@ class HttpServer {
 };
 
 struct HttpCallOptions {
-  // The call fails after this long without progress. It must exceed the time for which the handler blocks.
+  // The call fails after this long without a byte or a heartbeat.
   Milliseconds progress_timeout{10'000};
+  // If set, the call asks for heartbeats, and fails once they have shown no progress for this long. Otherwise
+  // progress_timeout must exceed the time for which the handler blocks.
+  std::optional<Milliseconds> stall_timeout;
   // If set, it receives the body of a 2xx response, and HttpResponse::body stays empty.
   BodySink body_sink;
   std::stop_token stop_token;

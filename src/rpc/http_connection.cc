@@ -224,7 +224,8 @@ bool HttpConnection::is_persistent() const {
   return state_->visit_parser([](auto& parser) { return parser.keep_alive(); });
 }
 
-void HttpConnection::write_request(const HttpRequest& request, std::string_view body) {
+void HttpConnection::write_request(const HttpRequest& request, std::string_view body,
+                                   const std::function<bool()>& should_send_body) {
   check_argument(std::ranges::none_of(request.target, [](unsigned char character) { return character <= ' '; }),
                  "HTTP target {:?} contains a character that must be percent-encoded", request.target);
   http::request<http::span_body<const char>> message;
@@ -234,8 +235,13 @@ void HttpConnection::write_request(const HttpRequest& request, std::string_view 
   import_headers(request.headers, message);
   message.body() = {body.data(), body.size()};
   message.prepare_payload();
+  http::request_serializer<http::span_body<const char>> serializer(message);
   beast::error_code error;
-  http::write(state_->stream, message, error);
+  if (should_send_body) {
+    http::write_header(state_->stream, serializer, error);
+    if (!should_send_body()) return;
+  }
+  http::write(state_->stream, serializer, error);
 }
 
 void HttpConnection::write_response(const HttpResponse& response) {

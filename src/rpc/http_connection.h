@@ -39,8 +39,10 @@ class HttpConnection {
   // Returns whether the last message that was read lets the connection stay open.
   [[nodiscard]] bool is_persistent() const;
 
-  // Sends `body` in place of `request.body`, which spares the caller a copy.
-  void write_request(const HttpRequest& request, std::string_view body);
+  // Sends `body` in place of `request.body`, which spares the caller a copy. `should_send_body`, if set, is called
+  // after the header has been sent.
+  void write_request(const HttpRequest& request, std::string_view body,
+                     const std::function<bool()>& should_send_body = {});
   // Omits the body if it answers a HEAD request.
   void write_response(const HttpResponse& response);
 

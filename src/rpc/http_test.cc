@@ -1,8 +1,12 @@
 #include "rpc/http.h"
 
 #include <array>
+#include <atomic>
+#include <future>
 #include <optional>
 
+#include "base/task_context.h"
+#include "rpc/http_connection.h"
 #include "rpc/test_cluster.h"
 #include "rpc/tls_stream.h"
 
@@ -11,6 +15,27 @@ namespace {
 
 using testing::HasSubstr;
 using testing::StartsWith;
+
+constexpr Milliseconds kPollInterval{10};
+
+bool has_authorization(const HttpRequest& request) { return request.headers.contains("authorization"); }
+
+// A TLS connection on which a test writes HTTP itself.
+struct RawClient {
+  RawClient(const ClusterConfig& config, const NodeConfig* client)
+      : socket(Socket::connect(config.coordinators[0].address, std::chrono::minutes(1), {})),
+        context(config, client),
+        stream(context, socket) {
+    stream.connect(get_identity(config.coordinators[0]));
+  }
+
+  int read_status() { return connection.read_response_header().status; }
+
+  Socket socket;
+  TlsContext context;
+  TlsStream stream;
+  HttpConnection connection{stream};
+};
 
 class HttpTest : public testing::Test, public LoopbackCluster {
  protected:
@@ -25,14 +50,11 @@ class HttpTest : public testing::Test, public LoopbackCluster {
 
   // Returns everything that the server sends until it closes the connection.
   std::string exchange_raw_bytes(std::string_view bytes) {
-    Socket socket = Socket::connect(coordinator.address, config.limits.progress_timeout, {});
-    const TlsContext context(config, nullptr);
-    TlsStream stream(context, socket);
-    stream.connect(get_identity(coordinator));
-    stream.write(bytes, false);
+    RawClient raw(config, nullptr);
+    raw.stream.write(bytes, false);
     std::string response;
     std::array<char, 1024> buffer{};
-    while (const std::size_t size = stream.read(buffer)) response.append(buffer.data(), size);
+    while (const std::size_t size = raw.stream.read(buffer)) response.append(buffer.data(), size);
     return response;
   }
 
@@ -118,6 +140,88 @@ TEST_F(HttpTest, ServesHeadExpectAndPipelinedRequests) {
 TEST_F(HttpTest, ClientThatStopsSendingIsDisconnected) {
   start_echo_server({.timeout = Milliseconds(500)});
   EXPECT_EQ(exchange_raw_bytes("GET / HT"), "");
+}
+
+TEST_F(HttpTest, OnlyAnUnauthenticatedBodyHasATimeLimit) {
+  start_echo_server({.is_authenticated = has_authorization, .timeout = Milliseconds(3000)});
+  const std::string header = "POST / HTTP/1.1\r\nTransfer-Encoding: chunked\r\nExpect: 100-continue\r\n";
+  RawClient authenticated(config, nullptr);
+  authenticated.stream.write(header + "Authorization: a\r\n\r\n", false);
+  ASSERT_EQ(authenticated.read_status(), 100);
+  RawClient anonymous(config, nullptr);
+  anonymous.stream.write(header + "\r\n", false);
+  const auto send_until_disconnected = [&] {
+    for (;; get_system_runtime().sleep_for(kPollInterval, {})) {
+      anonymous.stream.write("1\r\nx\r\n", false);
+      authenticated.stream.write("1\r\nx\r\n", false);
+    }
+  };
+  EXPECT_THAT(send_until_disconnected, throws_error(ErrorCode::kUnavailable));
+  authenticated.stream.write("0\r\n\r\n", false);
+  EXPECT_EQ(authenticated.read_status(), 200);
+}
+
+TEST_F(HttpTest, HandlerThatReportsProgressOutlastsOneThatStalls) {
+  config.limits.progress_timeout = Milliseconds(400);
+  std::promise<void> start;
+  std::atomic<bool> has_stall_ended = false;
+  start_server(
+      [&](const HttpRequest& request) {
+        if (request.target == "/slow") start.set_value();
+        for (; !has_stall_ended; get_system_runtime().sleep_for(kPollInterval, {})) {
+          if (request.target == "/slow") report_progress();
+        }
+        return HttpResponse{};
+      },
+      {.is_authenticated = has_authorization});
+  const auto send_request = [&](const std::string& target, Milliseconds stall_timeout) {
+    return HttpClient(config)
+        .send_request(coordinator, {.target = target, .headers = {{"authorization", "a"}}},
+                      {.stall_timeout = stall_timeout})
+        .status;
+  };
+  auto slow_status = std::async(std::launch::async, send_request, "/slow", Milliseconds(2000));
+  start.get_future().wait();
+  EXPECT_THAT([&] { send_request("/stalled", Milliseconds(3000)); },
+              testing::ThrowsMessage<Error>(HasSubstr("no progress for stall_timeout_ms=3000")));
+  has_stall_ended = true;
+  EXPECT_EQ(slow_status.get(), 200);
+  server.reset();
+}
+
+TEST_F(HttpTest, UploadWaitsWithHeartbeatsForTheEarlierOnesOfItsRegion) {
+  config.limits.progress_timeout = Milliseconds(400);
+  start_echo_server({.is_authenticated = has_authorization, .max_upload_count = 1});
+  const auto start_upload = [&](RawClient& raw) {
+    raw.stream.write(
+        "POST / HTTP/1.1\r\nAuthorization: a\r\nCoreset-Heartbeats: 1\r\nExpect: 100-continue\r\nContent-Length: "
+        "1\r\n\r\n",
+        false);
+    return raw.read_status();
+  };
+  const auto read_final_status = [](RawClient& raw) {
+    int status = 102;
+    while (status == 102) status = raw.read_status();
+    return status;
+  };
+  RawClient first(config, &site);
+  RawClient second(config, &site);
+  ASSERT_EQ(start_upload(first), 100);
+  EXPECT_EQ(start_upload(second), 102);
+  EXPECT_EQ(second.read_status(), 102);
+
+  // Neither another region nor a small request waits.
+  const HttpRequest large{.target = "/", .headers = {{"authorization", "a"}}, .body = std::string(2'000'000, 'x')};
+  const HttpCallOptions options{.stall_timeout = std::chrono::minutes(1)};
+  EXPECT_TRUE(HttpClient(config, &other_site).send_request(coordinator, large, options).body == large.body);
+  EXPECT_EQ(HttpClient(config, &site)
+                .send_request(coordinator, {.target = "/", .headers = large.headers, .body = "x"}, options)
+                .body,
+            "x");
+
+  first.stream.write("x", false);
+  EXPECT_EQ(read_final_status(first), 200);
+  EXPECT_EQ(read_final_status(second), 100);
 }
 
 TEST_F(HttpTest, ConnectionsBeyondTheLimitAreClosed) {

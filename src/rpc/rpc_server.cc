@@ -2,102 +2,19 @@
 
 #include <spdlog/spdlog.h>
 
-#include <condition_variable>
-#include <mutex>
 #include <optional>
-#include <thread>
 
 #include "base/error.h"
 #include "base/task_context.h"
+#include "rpc/heartbeats.h"
 #include "rpc/wire_format.h"
 
 namespace coreset {
 namespace {
 
-using Clock = std::chrono::steady_clock;
-
 constexpr std::size_t kMaxConnectionCount = 1024;
 // A client sends no heartbeats, and it is the side that retries, so the server waits longer than the client does.
 constexpr int kServerTimeoutFactor = 6;
-
-// Sends the heartbeats of one connection.
-class HeartbeatSender {
- public:
-  HeartbeatSender(HttpConnection& connection, Milliseconds interval) : connection_(connection), interval_(interval) {}
-
-  // Starts the first interval of a request, and returns the counter that its heartbeats carry.
-  std::shared_ptr<ProgressCounter> start_request() {
-    const std::scoped_lock lock(mutex_);
-    due_time_ = Clock::now() + interval_;
-    fast_due_time_ = Clock::time_point::max();
-    progress_ = std::make_shared<ProgressCounter>();
-    return progress_;
-  }
-
-  // Applies to the current request.
-  void enable_fast_heartbeats() {
-    const std::scoped_lock lock(mutex_);
-    start_time_ = Clock::now();
-    schedule_fast_heartbeat();
-  }
-
-  // For the thread that uses the connection.
-  void send_if_due() {
-    const std::scoped_lock lock(mutex_);
-    send_if_due_locked();
-  }
-
-  // While enabled, a background thread uses the connection and the caller must not.
-  void set_background_enabled(bool is_enabled) {
-    {
-      const std::scoped_lock lock(mutex_);
-      is_background_enabled_ = is_enabled;
-    }
-    if (is_enabled) background_enabled_.notify_one();
-  }
-
- private:
-  void schedule_fast_heartbeat() {
-    const Clock::time_point now = Clock::now();
-    fast_due_time_ = now + compute_fast_heartbeat_interval(std::chrono::floor<Milliseconds>(now - start_time_));
-  }
-
-  [[nodiscard]] Clock::time_point get_wake_time() const { return std::min(due_time_, fast_due_time_); }
-
-  void send_if_due_locked() {
-    if (Clock::now() < get_wake_time()) return;
-    HttpResponse heartbeat{.status = kHeartbeatStatus};
-    const bool has_counter = Clock::now() >= due_time_;
-    if (has_counter) heartbeat.headers[kProgressHeader] = std::to_string(progress_->get_value());
-    connection_.write_response(heartbeat);
-    if (has_counter) due_time_ = Clock::now() + interval_;
-    if (fast_due_time_ != Clock::time_point::max()) schedule_fast_heartbeat();
-  }
-
-  void run_background(const std::stop_token& stop_token) {
-    std::unique_lock lock(mutex_);
-    try {
-      while (background_enabled_.wait(lock, stop_token, [&] { return is_background_enabled_; }) &&
-             !stop_token.stop_requested()) {
-        send_if_due_locked();
-        const Clock::time_point wake_time = get_wake_time();
-        background_enabled_.wait_until(lock, stop_token, wake_time, [&] { return get_wake_time() < wake_time; });
-      }
-    } catch (const Error&) {  // Writing the reply fails too, and reports the failure.
-    }
-  }
-
-  HttpConnection& connection_;
-  const Milliseconds interval_;
-  std::mutex mutex_;
-  std::condition_variable_any background_enabled_;
-  bool is_background_enabled_ = false;
-  Clock::time_point due_time_;
-  Clock::time_point start_time_;
-  Clock::time_point fast_due_time_ = Clock::time_point::max();
-  std::shared_ptr<ProgressCounter> progress_;
-  std::jthread thread_{[this](const std::stop_token& stop_token) { run_background(stop_token); }};
-};
 
 std::set<NodeIdentity> list_allowed_clients(const ClusterConfig& config, const NodeConfig& node) {
   std::set<NodeIdentity> clients;

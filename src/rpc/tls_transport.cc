@@ -4,30 +4,10 @@
 #include <charconv>
 
 #include "base/error.h"
-#include "base/task_context.h"
+#include "rpc/heartbeats.h"
 
 namespace coreset {
 namespace {
-
-// Returns the header of the first response that is no heartbeat. Counts heartbeats rather than elapsed time, so that a
-// pause of either process is not taken for a stall.
-HttpResponse skip_heartbeats(HttpConnection& connection, Milliseconds heartbeat_interval, Milliseconds stall_timeout,
-                             ByteCount& byte_count) {
-  std::string counter;
-  for (int unchanged_count = 0; unchanged_count * heartbeat_interval < stall_timeout;) {
-    HttpResponse response = connection.read_response_header();
-    if (response.status != kHeartbeatStatus) return response;
-    if (!response.headers.contains(kProgressHeader)) continue;
-    // This node detects a stall of its peer, so it has not stalled itself while it waits.
-    if (const auto& progress = get_task_context().progress) progress->record_progress();
-    unchanged_count = response.headers[kProgressHeader] == counter ? unchanged_count + 1 : 0;
-    counter = response.headers[kProgressHeader];
-  }
-  byte_count.is_handler_stalled = true;
-  throw Error(ErrorCode::kUnavailable,
-              "it is alive, but its request made no progress for stall_timeout_ms={}; check its disks",
-              stall_timeout.count());
-}
 
 HttpResponse read_final_response(HttpConnection& connection, const std::string& node, const CallOptions& options,
                                  Milliseconds progress_timeout, ByteCount& byte_count) {

@@ -22,6 +22,8 @@ inline constexpr int kErrorStatus = 500;
 inline constexpr const char* kErrorCodeHeader = "code";
 inline constexpr const char* kProgressHeader = "count";
 inline constexpr const char* kFastHeartbeatHeader = "fast";
+// An API request gets heartbeats only with this header, since many HTTP clients take them for the response.
+inline constexpr const char* kHeartbeatRequestHeader = "coreset-heartbeats";
 
 // A handler has stalled if its progress counter stays unchanged for this many progress timeouts.
 inline constexpr int kStallTimeoutFactor = 6;

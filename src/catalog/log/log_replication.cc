@@ -27,6 +27,7 @@ void ReplicatedLog::start_peers(State& state) {
 }
 
 void ReplicatedLog::run_peer(const std::string& node) {
+  const TaskScope scope({.progress = progress_});
   auto state = state_.lock();
   while (state->fence_reason.empty()) {
     if (const Milliseconds delay = get_call_delay(*state, node); delay > Milliseconds(0)) {
@@ -39,6 +40,7 @@ void ReplicatedLog::run_peer(const std::string& node) {
       const proto::LogReply reply = peers_->call_replica(node, call.request, stop_source_.get_token());
       state.lock();
       record_reply(*state, node, call, reply);
+      if (reply.is_accepted() && !call.request.entries().empty()) progress_->record_progress();
     } catch (const std::exception& failure) {
       if (!state.owns_lock()) state.lock();
       const auto* error = dynamic_cast<const Error*>(&failure);

@@ -93,6 +93,7 @@ std::string ReplicatedLog::describe_commit_error() const {
 
 void ReplicatedLog::wait_until(Locked<State>& state, const std::function<bool()>& is_done,
                                const std::vector<std::string>& required_nodes) {
+  const TaskScope scope({.progress = progress_});
   const Milliseconds deadline = runtime_.get_monotonic_time() + kQuorumTimeout;
   const auto is_failing = [&](const std::string& node) { return state->peers.at(node).error.has_value(); };
   for (check_fence(*state); !is_done(); check_fence(*state)) {

@@ -10,6 +10,7 @@
 
 #include "base/error.h"
 #include "base/guarded.h"
+#include "base/task_context.h"
 #include "catalog/catalog_log.h"
 #include "catalog/log/change_signal.h"
 #include "catalog/log/log_recovery.h"
@@ -175,6 +176,8 @@ class ReplicatedLog final : public CatalogLog {
   const Milliseconds heartbeat_interval_;
   const std::uint64_t epoch_;
   std::stop_source stop_source_;
+  // Advances while entries reach replicas, which counts as progress for the callers that wait.
+  const std::shared_ptr<ProgressCounter> progress_ = std::make_shared<ProgressCounter>();
   Guarded<State> state_;
 };
 
