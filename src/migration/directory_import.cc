@@ -25,7 +25,7 @@ std::string find_site(const DatasetDirectory& directory, const Manifest& manifes
   const std::string store_name = directory.get_path().parent_path().filename();
   if (site != holder && store_name != "replica-" + format_digest(compute_digest(site))) {
     throw Error(ErrorCode::kDataLoss,
-                "cannot upgrade {}: it belongs to site={}; restore the directory of holder={}, or remove this one",
+                "cannot upgrade {}: it belongs to site={}; restore the directory of holder={}, and move this one away",
                 directory.get_path().string(), site, holder);
   }
   return site;
@@ -112,6 +112,12 @@ void import_directory(const DatasetDirectory& directory, const std::string& hold
     if (send_import(view.dataset(), view.site(), request).undecided_object_count() > 0) {
       // The disk has seen commits that the log lacks. No log has an entry without a hash, so the holder has diverged.
       view.mutable_watermark()->set_index(1);
+      for (const proto::HolderImport::Partition& held : request.partitions()) {
+        if (!held.has_object_id()) continue;
+        proto::LiveObject& live = *view.add_live_objects();
+        live.set_object_id(held.object_id());
+        live.set_is_current(held.removed_version() == 0 || held.removed_version() > request.acknowledged_version());
+      }
     }
     write_view(directory, view);
     file_system.create_file(marker_path);

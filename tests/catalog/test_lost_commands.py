@@ -5,8 +5,6 @@ from blocked_jobs import wait_for_end_or_blocking_reason
 from fleet import make_rows
 from restorable_deployment import with_sqlite
 
-from harness.product import CommandError
-
 pytestmark = with_sqlite
 
 
@@ -14,7 +12,6 @@ def count_catalog_rows(deployment, site):
     return next(entry["row_count"] for entry in deployment.create_client().list_versions() if entry["site"] == site)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="adoption takes the second append for a repetition")
 def test_adoption_keeps_two_keyed_appends_of_equal_rows(deployment):
     deployment.back_up_disks("relay", "main")
     for key in ("monday", "tuesday"):
@@ -24,7 +21,6 @@ def test_adoption_keeps_two_keyed_appends_of_equal_rows(deployment):
     assert count_catalog_rows(deployment, "a") == 160
 
 
-@pytest.mark.xfail(strict=True, raises=CommandError, reason="adoption applies the rules for a retried append")
 def test_lost_replacement_of_an_unnamed_partition_is_adopted(deployment):
     deployment.ingest_rows("a", make_rows(20), replace=True)
     deployment.back_up_disks("relay", "main")

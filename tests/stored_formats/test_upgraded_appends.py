@@ -9,7 +9,7 @@ from fixture_values import CLUSTER_OPTIONS
 from upgrade_commands import SITE, list_row_counts, make_table
 
 import coreset
-from harness.product import CommandError, run_command
+from harness.product import run_command
 from polling import wait_until
 
 FIXTURE_DIRECTORY = Path(__file__).parent / "upgrade-3/cluster"
@@ -28,7 +28,6 @@ def test_append_in_another_row_order_counts_once(directory):
         assert list_row_counts(cluster.client, "keyed") == {"+00000001": 10}
 
 
-@pytest.mark.xfail(strict=True, raises=CommandError, reason="the planner waits for a holder that another log converted")
 def test_rows_are_adopted_after_a_first_upgrade_with_the_wrong_job_store(directory):
     (directory / "jobs.sqlite").unlink()
     with coreset.LocalCluster(directory, **CLUSTER_OPTIONS):

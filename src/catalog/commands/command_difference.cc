@@ -8,6 +8,7 @@
 #include <unordered_set>
 
 #include "base/tensor_layout.h"
+#include "catalog/commands/adoption_rules.h"
 #include "catalog/state/partition_contents.h"
 
 namespace coreset {
@@ -20,12 +21,17 @@ using PutsByName = std::map<std::string_view, const MatchedPut*>;
 // only repeats its rows.
 PartitionList list_covered_partitions(const CommandInput& input, const PutsByName& puts) {
   PartitionList covered;
-  if (input.command.is_replacement()) {
+  if (input.command.is_replacement() && !input.command.is_adoption()) {
     for (const PartitionState& partition : input.site.partitions) covered.push_back(&partition);
     return covered;
   }
   std::set<std::string_view> names(input.command.drops().begin(), input.command.drops().end());
   for (const std::string& name : input.command.drops()) names.insert_range(input.site.list_append_names(name));
+  if (input.command.is_replacement()) {
+    for (const PartitionState* partition : input.site.list_current_partitions()) {
+      if (is_replaced_by_adoption(input, *partition)) names.insert(partition->get_name());
+    }
+  }
   const bool empties_partitions = input.empties_partitions();
   for (const auto& [name, put] : puts) {
     names.insert(name);

@@ -5,6 +5,7 @@
 #include <cmath>
 #include <optional>
 
+#include "catalog/commands/adoption_rules.h"
 #include "catalog/commands/content_rules.h"
 #include "catalog/commands/operation_plans.h"
 #include "catalog/commands/retry_rules.h"
@@ -36,6 +37,8 @@ void validate_request(const proto::CatalogRequest& request) {
                  command.puts_size());
   check_argument(!command.has_table() || (command.is_replacement() && !command.table().table_id().empty()),
                  "a command has a table, expected a replacement with a table_id");
+  check_argument(!command.is_adoption() || (command.puts_size() == 1 && command.operation_id().empty()),
+                 "an adoption has put_count={}, expected 1 and no operation_id", command.puts_size());
   check_argument(command.schema().id_type() <= 2, "id_type={}, expected at most 2", command.schema().id_type());
   boost::unordered_flat_set<ObjectId> unused_objects(request.listing().object_ids().begin(),
                                                      request.listing().object_ids().end());
@@ -63,7 +66,8 @@ void validate_request(const proto::CatalogRequest& request) {
 void check_site_accepts_command(const CommandInput& input) {
   const RequestContext& context = input.context;
   for (const auto& [name, holder] : input.site.holders) {
-    if (!holder.needs_import || !context.is_configured(name)) continue;
+    // An import completes only the rules for retries, and a diverged holder cannot report its own.
+    if (!holder.needs_import || !context.is_configured(name) || input.command.is_adoption()) continue;
     throw Error(ErrorCode::kUnavailable,
                 "cannot change dataset={:?} at site={}: holder={} has not run since the upgrade; start it, or remove "
                 "it from the configuration",
@@ -220,6 +224,7 @@ void plan_first_attempt(const CatalogState& state, const CommandInput& input, pr
       *change.mutable_table() = input.command.table();
     }
     check_substitute_ingest(state, input, difference);
+    check_adoption(input, difference);
     check_contents(dataset, input, difference);
     if (try_require_name(input, difference.puts, change)) return;
     add_effects(input, difference, change);
@@ -263,16 +268,19 @@ proto::CatalogEntry plan_command(const CatalogState& state, const RequestContext
   validate_request(request);
   const SiteState& site = get_request_site(state, context);
   if (site.commands.contains(request.command().command_id())) return {};
-  std::optional<proto::Command> operation_command;
+  const std::vector<bool> held_partitions = find_held_partitions(site, request.listing());
+  std::optional<proto::Command> resolved_command;
   bool has_committed = false;
   if (const std::string& operation_id = request.command().operation_id(); !operation_id.empty()) {
     const proto::OperationRecord& operation = check_site_running(state, operation_id, context.dataset, context.site);
-    operation_command = resolve_operation_command(operation, site, request.command());
+    resolved_command = resolve_operation_command(operation, site, request.command());
     has_committed = !find_operation_site(operation, context.site)->command_id().empty();
+  } else if (request.command().is_adoption()) {
+    resolved_command = resolve_adoption({context, site, request.command(), held_partitions});
   }
-  const proto::Command& command = operation_command ? *operation_command : request.command();
-  const CommandInput input{context, site, command, find_held_partitions(site, request.listing()),
-                           command.key().empty() ? 0 : compute_checksum(command.key())};
+  const proto::Command& command = resolved_command ? *resolved_command : request.command();
+  const CommandInput input{context, site, command, held_partitions,
+                           command.key().empty() ? command.adoption().key_checksum() : compute_checksum(command.key())};
   check_site_accepts_command(input);
 
   proto::CatalogEntry entry;

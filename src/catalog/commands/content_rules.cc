@@ -264,7 +264,7 @@ void check_contents(const DatasetCatalog& dataset, const CommandInput& input, co
     check_not_rounded_copy(input, difference, target);
     if (input.command.is_append()) check_paths_not_registered(input, *difference.puts.front().put, target);
   }
-  if (is_unnamed_append) check_holds_all_partitions(input);
+  if (is_unnamed_append && !input.command.is_adoption()) check_holds_all_partitions(input);
 }
 
 }  // namespace coreset

@@ -7,6 +7,7 @@
 #include <tuple>
 #include <unordered_map>
 
+#include "catalog/commands/adoption_rules.h"
 #include "catalog/state/partition_contents.h"
 
 namespace coreset {
@@ -45,6 +46,7 @@ PutEffect classify_put(const CommandInput& input, const proto::PartitionPut& put
   const bool is_reordered = has_same_rows(stored, put.partition());
   // Otherwise `current` is imported, and an object without an origin stores the same values.
   const bool can_copy = !is_reordered && !put.has_origin();
+  if (input.command.is_adoption()) return can_copy ? PutEffect::kCopy : PutEffect::kRestatement;
   if (!input.is_held(current)) {
     if (can_copy) return PutEffect::kCopy;
     if (!input.is_held_only_elsewhere(current)) return PutEffect::kRestatement;
@@ -131,6 +133,25 @@ MatchedPut match_append(const CommandInput& input, const proto::PartitionPut& pu
   return {&put, put.partition().name(), PutEffect::kRepetition, std::move(matches)};
 }
 
+// The disk had one object per partition, so it has no other append of which this one is a repetition. Another holder
+// may have ingested or adopted the rows since, under any name.
+MatchedPut match_adopted_append(const CommandInput& input, const proto::PartitionPut& put) {
+  const std::string& name = put.partition().name();
+  PartitionList candidates = list_append_peers(input.site, get_append_target(name));
+  std::erase_if(candidates, [&](const PartitionState* partition) {
+    const std::uint64_t key_checksum = partition->description.key_checksum();
+    const bool has_other_key = key_checksum != 0 && input.key_checksum != 0 && key_checksum != input.key_checksum;
+    return has_other_key || (partition->get_name() != name && is_known_to_holder(input, *partition));
+  });
+  std::ranges::stable_partition(candidates, [&](const auto* partition) { return partition->get_name() == name; });
+  for (const PartitionState* partition : candidates) {
+    if (may_have_same_rows(partition->description, put.partition())) return match_partition(input, put, *partition);
+  }
+  const PartitionList matches = match_files(input, candidates, put.partition());
+  if (!matches.empty()) throw make_other_order_error(input, *matches.front());
+  return {&put, input.site.has_had_name(name) ? get_next_append_name(input.site, get_append_target(name)) : name};
+}
+
 }  // namespace
 
 bool CommandInput::is_held_only_elsewhere(const PartitionState& partition) const {
@@ -204,10 +225,11 @@ std::string get_next_append_name(const SiteState& site, std::string_view target)
 }
 
 std::vector<MatchedPut> match_puts(const CommandInput& input) {
+  const auto match_unnamed = input.command.is_adoption() ? match_adopted_append : match_append;
   std::vector<MatchedPut> puts;
   for (const proto::PartitionPut& put : input.command.puts()) {
     const PartitionState* current = input.site.find_current_partition(put.partition().name());
-    puts.push_back(input.command.is_append() ? match_append(input, put)
+    puts.push_back(input.command.is_append() ? match_unnamed(input, put)
                    : current != nullptr      ? match_partition(input, put, *current)
                                              : MatchedPut{&put, put.partition().name()});
   }

@@ -51,7 +51,8 @@ struct CommandInput {
            std::ranges::all_of(command.puts(), [](const auto& put) { return put.partition().row_count() == 0; });
   }
   [[nodiscard]] bool has_used_key() const { return site.key_checksums.contains(key_checksum); }
-  [[nodiscard]] bool has_new_key() const { return key_checksum != 0 && !has_used_key(); }
+  // Also true for an adoption, which is as deliberate.
+  [[nodiscard]] bool has_new_key() const { return command.is_adoption() || (key_checksum != 0 && !has_used_key()); }
   [[nodiscard]] bool is_held(const PartitionState& partition) const {
     return held_partitions[partition.get_number() - 1];
   }

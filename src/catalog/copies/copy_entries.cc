@@ -120,15 +120,19 @@ proto::CatalogEntry plan_transfer_recovery(const CatalogState& state, const Requ
   proto::CatalogEntry entry;
   proto::SiteChange& change = add_holder_change(site, context.holder, entry);
   for (const proto::ObjectCopy& copy : request.transferred_objects()) {
+    const auto name = site.names.find(copy.partition().name());
+    if (name == site.names.end() || site.objects.contains(copy.object_id())) continue;
     // The log may have lost the partition too, and may have given its number to another.
-    const PartitionNumber number = copy.partition_number();
-    if (number == 0 || number > site.partitions.size() || site.objects.contains(copy.object_id())) continue;
-    const PartitionState& partition = site.get_partition(number);
-    if (partition.is_current() || !is_copy_of(partition, copy)) continue;
+    const auto match = std::ranges::find_last_if(name->second.partitions, [&](PartitionNumber number) {
+      const PartitionState& partition = site.get_partition(number);
+      return (copy.partition_number() == 0 || copy.partition_number() == number) && !partition.is_current() &&
+             is_copy_of(partition, copy);
+    });
+    if (match.empty()) continue;
     proto::ObjectBinding& binding = *change.add_objects();
     binding.set_object_id(copy.object_id());
-    binding.set_partition_number(number);
-    binding.set_is_registered(false);
+    binding.set_partition_number(match.front());
+    if (copy.partition_number() != 0) binding.set_is_registered(false);
   }
   return change.objects().empty() ? proto::CatalogEntry() : entry;
 }

@@ -90,6 +90,7 @@ void parse_decisions(const std::vector<std::string>& objects, ObjectDecision dec
 
 std::string_view describe_state(const UnlistedObject& object, bool is_accepted) {
   if (!object.is_unknown) return "removed";
+  if (!is_accepted && object.is_obsolete) return "obsolete";
   if (!is_accepted) return object.is_intact ? "unknown" : "incomplete";
   return object.decision == ObjectDecision::kAdopt ? "adopted" : "discarded";
 }

@@ -69,6 +69,7 @@ proto::ObjectHeader rename_object(const StoreContext& context, proto::ObjectHead
   const DatasetDirectory& directory = context.directory;
   proto::PartitionEntry& entry = *header.mutable_entry();
   const std::uint64_t source_id = entry.file_id();
+  if (header.original_object_id() == 0) header.set_original_object_id(source_id);
   entry.set_file_id(context.runtime.generate_identifier());
   entry.set_name(name);
   std::uint64_t copied_row_count = 0;

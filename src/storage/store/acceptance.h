@@ -36,6 +36,9 @@ struct UnlistedObject {
   bool is_intact = false;
   // Otherwise the catalog has removed its partition, and it cannot be adopted.
   bool is_unknown = false;
+  // Whether the disk itself shows that it holds no rows to keep: a lost command has removed them, another object has
+  // them, or an interrupted command has left it without a header. Any acceptance that does not name it discards it.
+  bool is_obsolete = false;
   ObjectDecision decision = ObjectDecision::kNone;
 };
 
@@ -52,9 +55,9 @@ struct AcceptanceReport {
   proto::CommandOutcome outcome;
 };
 
-// Synchronizes a disk that has not diverged. Otherwise commits each adopted object as an ordinary ingest, and then
-// deletes the discarded ones. After a failure the disk is still diverged, and keeps the objects that were not adopted.
-// Throws kInvalidArgument for a decision on an object that is not unknown, or two adoptions of one named partition.
+// Synchronizes a disk that has not diverged. Otherwise commits each adopted object as its lost command did, and then
+// deletes the discarded ones. After a failure the disk is still diverged, and the same request continues.
+// Throws kInvalidArgument for a decision on an object that the disk never had, or two adoptions of one named partition.
 AcceptanceReport run_acceptance(const AcceptanceRequest& request, LockedDataset& dataset);
 
 }  // namespace coreset

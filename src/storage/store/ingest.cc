@@ -280,6 +280,8 @@ class Ingest {
     proto::ObjectHeader header;
     *header.mutable_entry() = task.staged.entry;
     *header.mutable_schema() = command_.schema();
+    header.set_is_replacement(command_.is_replacement());
+    if (!command_.key().empty()) header.set_key_checksum(compute_checksum(command_.key()));
     return header;
   }
 

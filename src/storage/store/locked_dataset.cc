@@ -98,6 +98,13 @@ LockedDataset::LockedDataset(const StoreContext& context, std::unique_ptr<FileLo
   if (stored_view_) *reply_.mutable_position() = stored_view_->watermark();
 }
 
+std::map<std::uint64_t, proto::LiveObject> LockedDataset::list_view_objects() const {
+  std::map<std::uint64_t, proto::LiveObject> objects;
+  if (!stored_view_) return objects;
+  for (const proto::LiveObject& live : stored_view_->live_objects()) objects[live.object_id()] = live;
+  return objects;
+}
+
 const proto::ObjectHeader* LockedDataset::find_header(std::uint64_t object_id) {
   if (const auto cached = headers_.find(object_id); cached != headers_.end()) return &cached->second;
   try {
@@ -244,9 +251,11 @@ proto::CatalogReply LockedDataset::classify_objects() {
   request.mutable_listing()->set_is_locked(false);
   request.mutable_listing()->set_is_accepted(true);
   request.mutable_listing()->clear_watermark();
+  const auto view_objects = list_view_objects();
   for (const std::uint64_t object_id : request.listing().object_ids()) {
     const proto::ObjectHeader* header = find_header(object_id);
-    if (header == nullptr || header->transferred_partition_number() == 0) continue;
+    const bool is_removed = view_objects.contains(object_id) && !view_objects.at(object_id).is_current();
+    if (header == nullptr || (header->transferred_partition_number() == 0 && !is_removed)) continue;
     proto::ObjectCopy& copy = *request.add_transferred_objects();
     copy.set_object_id(object_id);
     copy.set_partition_number(header->transferred_partition_number());

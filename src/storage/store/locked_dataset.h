@@ -53,6 +53,8 @@ class LockedDataset {
   [[nodiscard]] const StoreContext& get_context() const { return context_; }
   [[nodiscard]] const CollectionReport& get_collection_report() const { return report_; }
   [[nodiscard]] bool has_view() const { return stored_view_.has_value(); }
+  // Returns the objects that the view lists, which are none without one.
+  [[nodiscard]] std::map<std::uint64_t, proto::LiveObject> list_view_objects() const;
   // Of the first reply to synchronize or commit_command.
   [[nodiscard]] std::uint64_t get_first_index() const { return first_index_.value_or(0); }
   // Returns the last reply to synchronize or commit_command.
