@@ -93,7 +93,7 @@ class CatalogLeader::Decision {
     if (payload.empty()) return;
     // An entry that a later leader could not parse, such as one with invalid UTF-8, must never be stored.
     auto entry = parse_message<proto::CatalogEntry>(payload);
-    planned_->position = leader_.log_.append_entry(std::move(payload));
+    planned_->position = leader_.log_.append_entry({std::move(payload)});
     has_appended_ = true;
     planned_->state.apply_entry(planned_->position.index(), entry);
     leader_.queue_.lock()->emplace_back(planned_->position.index(), std::move(entry));
@@ -109,8 +109,8 @@ class CatalogLeader::Decision {
 CatalogLeader::CatalogLeader(CatalogLog& log) : log_(log) {
   const auto planned = planned_.lock();
   const auto committed = committed_.lock();
-  log_.replay_entries([&](std::uint64_t index, std::string_view payload) {
-    const auto entry = parse_message<proto::CatalogEntry>(payload);
+  log_.replay_entries([&](std::uint64_t index, const LogPayload& payload) {
+    const auto entry = parse_message<proto::CatalogEntry>(payload.bytes);
     planned->state.apply_entry(index, entry);
     committed->apply_entry(index, entry);
   });

@@ -2,9 +2,8 @@
 
 #include <cstdint>
 #include <functional>
-#include <string>
-#include <string_view>
 
+#include "catalog/log/log_payload.h"
 #include "proto/job.pb.h"
 
 namespace coreset {
@@ -15,15 +14,16 @@ namespace coreset {
 // Every method throws kFenced once a later leader is known.
 class CatalogLog {
  public:
+  using EntryVisitor = std::function<void(std::uint64_t index, const LogPayload& payload)>;
+
   virtual ~CatalogLog() = default;
 
   // Passes each committed payload to `visit_entry`, in order. Omits the log's own entries, so indexes have gaps.
-  virtual void replay_entries(
-      const std::function<void(std::uint64_t index, std::string_view payload)>& visit_entry) = 0;
+  virtual void replay_entries(const EntryVisitor& visit_entry) = 0;
 
   // Queues an entry and returns its position, without any I/O. Concurrent entries commit in one batch. While earlier
   // entries cannot commit, throws as wait_for_commit does, and queues nothing.
-  virtual proto::LogPosition append_entry(std::string payload) = 0;
+  virtual proto::LogPosition append_entry(LogPayload payload) = 0;
 
   // Returns once the entry at `index` is committed. Throws kUnavailable without a quorum, or kResourceExhausted if a
   // full disk is the cause. The entry may then still commit.

@@ -358,10 +358,10 @@ class History {
   // The oracle.
 
   void observe_commits() {
-    log_.replay_entries([&](std::uint64_t index, std::string_view payload) {
+    log_.replay_entries([&](std::uint64_t index, const LogPayload& payload) {
       if (index < states_.size()) return;
       states_.push_back(states_.back());
-      const auto entry = parse_message<proto::CatalogEntry>(payload);
+      const auto entry = parse_message<proto::CatalogEntry>(payload.bytes);
       for (const proto::SiteChange& change : entry.site_changes()) observe_site_change(change);
       for (const proto::OperationChange& change : entry.operation_changes()) observe_operation_change(index, change);
       for (const proto::JobChange& change : entry.job_changes()) {

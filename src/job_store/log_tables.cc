@@ -3,7 +3,6 @@
 #include <fmt/ranges.h>
 
 #include "base/error.h"
-#include "base/hash.h"
 #include "job_store/fenced_database.h"
 #include "job_store/host_name.h"
 #include "job_store/lease.h"
@@ -33,6 +32,30 @@ bool has_entry(Transaction& transaction, const proto::LogPosition& position) {
                                        .execute("SELECT 1 FROM log_entries WHERE entry_index = $1 AND hash = $2",
                                                 {encode_integer(position.index()), encode_integer(position.hash())})
                                        .empty();
+}
+
+// Returns false without effect if the row is damaged.
+bool try_append_entry(std::string value, std::int64_t hash, EntryChain& chain) {
+  try {
+    chain.append_entry(std::move(value));
+  } catch (const Error&) {
+    return false;
+  }
+  if (encode_integer(chain.get_last_position().hash()) == hash) return true;
+  chain.truncate_entries(chain.get_entry_count() - 1);
+  return false;
+}
+
+void insert_entries(Transaction& transaction, const EntryChain& chain, std::uint64_t previous_index) {
+  for (std::uint64_t index = previous_index; index < chain.get_entry_count();) {
+    const SerializedEntries entries = chain.list_entries(index, kMaxLogBatchBytes);
+    std::vector<SqlParameters> rows;
+    for (const std::string& entry : entries) {
+      ++index;
+      rows.push_back({encode_integer(index), encode_integer(chain.get_position(index).hash()), SqlBytes{entry}});
+    }
+    transaction.insert_rows("log_entries", rows);
+  }
 }
 
 Error make_lost_entry_error(std::uint64_t index) {
@@ -76,11 +99,7 @@ void LogTables::read_entries(EntryChain& chain) const {
     for (SqlRow& row : rows) {
       auto* value = std::get_if<std::string>(&row.columns.at(1));
       const auto* hash = std::get_if<std::int64_t>(&row.columns.at(0));
-      if (value == nullptr || hash == nullptr ||
-          encode_integer(compute_checksum(*value, chain.get_last_position().hash())) != *hash) {
-        return;
-      }
-      chain.append_entry(std::move(*value));
+      if (value == nullptr || hash == nullptr || !try_append_entry(std::move(*value), *hash, chain)) return;
     }
     has_more = std::ssize(rows) == kRowsPerQuery;
   }
@@ -146,12 +165,7 @@ void LogTables::store_state(const ReplicaState& state, std::uint64_t kept_count)
       create_tables(transaction);
     }
     transaction.execute_deferred("DELETE FROM log_entries WHERE entry_index > $1", {encode_integer(kept_count)});
-    std::vector<SqlParameters> rows;
-    for (std::uint64_t index = kept_count + 1; index <= chain.get_entry_count(); ++index) {
-      rows.push_back(
-          {encode_integer(index), encode_integer(chain.get_position(index).hash()), SqlBytes{chain.get_entry(index)}});
-    }
-    transaction.insert_rows("log_entries", rows);
+    insert_entries(transaction, chain, kept_count);
     transaction.execute_deferred("DELETE FROM log_state");
     transaction.insert_rows("log_state", {{"replica", compute_sql_checksum(value), SqlBytes{value}}});
   };
@@ -164,6 +178,17 @@ void LogTables::store_state(const ReplicaState& state, std::uint64_t kept_count)
   }
   has_damaged_tables_ = false;
   last_position_ = chain.get_last_position();
+}
+
+void LogTables::compact_entries(const ReplicaState& state, std::span<const std::uint64_t> indexes) {
+  const auto update_entries = [&](Transaction& transaction) {
+    for (const std::uint64_t index : indexes) {
+      transaction.execute_deferred("UPDATE log_entries SET value = $1 WHERE entry_index = $2 AND hash = $3",
+                                   {SqlBytes{state.chain.get_entry(index)}, encode_integer(index),
+                                    encode_integer(state.chain.get_position(index).hash())});
+    }
+  };
+  FencedDatabase(database_, epoch_).run_write_transaction(update_entries, Access::kBulkWrite);
 }
 
 void LogTables::check_ownership() {

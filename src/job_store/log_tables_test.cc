@@ -34,6 +34,32 @@ TEST_P(LogTablesTest, ReplacedSuffixSurvivesARestart) {
   EXPECT_EQ(describe_state(open_tables().load_state()), describe_state(state));
 }
 
+TEST_P(LogTablesTest, CompactionDeletesAnAttachmentAndKeepsEveryPosition) {
+  const std::uint64_t index = append_removable_attachment("attachment", state.chain);
+  open_tables().store_state(state, index - 1);
+  EXPECT_NE(open_tables().load_state().chain.get_payload(index)->attachments.at(0), nullptr);
+
+  open_tables().compact_entries(state, state.chain.remove_attachments(index + 1));
+
+  const ReplicaState loaded = open_tables().load_state();
+  EXPECT_EQ(describe_state(loaded), describe_state(state));
+  EXPECT_EQ(loaded.chain.get_payload(index)->attachments.at(0), nullptr);
+}
+
+TEST_P(LogTablesTest, ChangedAttachmentIsDamage) {
+  const std::uint64_t index = append_removable_attachment("attachment", state.chain);
+  open_tables().store_state(state, index - 1);
+  std::string entry = state.chain.get_entry(index);
+  entry.back() ^= 1;
+  run_statement("UPDATE log_entries SET value = $1 WHERE entry_index = $2",
+                {SqlBytes{entry}, static_cast<std::int64_t>(index)});
+
+  const ReplicaState loaded = open_tables().load_state();
+
+  EXPECT_EQ(loaded.replica_id, 0);
+  EXPECT_EQ(loaded.chain.get_entry_count(), index - 1);
+}
+
 TEST_P(LogTablesTest, EarlierEpochNeitherWritesNorVotes) {
   LogTables tables = open_tables();
   const std::uint64_t epoch = raise_lease_epoch(*database, store->get_epoch(), store->get_epoch() + 10);

@@ -205,8 +205,8 @@ TEST(DirectoryImportTest, ReplicaWithoutWritePermissionKeepsItsRowsAndChangesNoP
   EXPECT_EQ(upgrade.start_holder(disk, kReplica, HolderPermission::kOwnCopies), "");
 
   EXPECT_EQ(read_files(disk, "/store", ".rows").size(), file_count);
-  upgrade.log.replay_entries([](std::uint64_t index, std::string_view payload) {
-    const auto entry = parse_message<proto::CatalogEntry>(payload);
+  upgrade.log.replay_entries([](std::uint64_t index, const LogPayload& payload) {
+    const auto entry = parse_message<proto::CatalogEntry>(payload.bytes);
     if (entry.is_import()) return;
     EXPECT_THAT(entry.job_changes(), IsEmpty()) << index;
     for (const proto::SiteChange& change : entry.site_changes())

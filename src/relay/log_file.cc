@@ -12,8 +12,8 @@ namespace coreset {
 namespace {
 
 constexpr std::array<char, 12> kMagic = {'c', 'o', 'r', 'e', 's', 'e', 't', ' ', 'l', 'o', 'g', '\n'};
-// Version 1 has the same layout, and fewer kinds of entries.
-constexpr std::uint32_t kFormatVersion = 2;
+// Versions 1 and 2 have the same layout, and no attachments.
+constexpr std::uint32_t kFormatVersion = 3;
 // Allocated beyond the file's end, so that a full disk still takes the thousands of drops and deletions that free it.
 constexpr std::uint64_t kReserveSizeBytes = 1 << 20;
 
@@ -173,6 +173,17 @@ void LogFile::store_state(const ReplicaState& state, std::uint64_t kept_count) {
   check_ownership();
 }
 
+void LogFile::compact_entries(const ReplicaState& state, std::span<const std::uint64_t> /*indexes*/) {
+  if (2 * end_.size_bytes < 3 * state.chain.get_size_bytes()) return;
+  try {
+    rewrite_file(state);
+  } catch (const Error&) {
+    // It may have filled the disk.
+    file_system_.remove_file(get_pending_path());
+    throw;
+  }
+}
+
 void LogFile::append_record(const ReplicaState& state, std::uint64_t kept_count) {
   check_ownership();
   try {
@@ -190,7 +201,7 @@ void LogFile::append_record(const ReplicaState& state, std::uint64_t kept_count)
 }
 
 void LogFile::rewrite_file(const ReplicaState& state) {
-  const std::filesystem::path pending_path = path_.string() + ".pending";
+  const std::filesystem::path pending_path = get_pending_path();
   if (!file_system_.has_directory(directory_)) lock_directory();
   file_system_.remove_file(pending_path);
   std::unique_ptr<File> file = file_system_.create_file(pending_path);
@@ -206,9 +217,9 @@ void LogFile::rewrite_file(const ReplicaState& state) {
   file_system_.rename_file(pending_path, path_);
   file_ = std::move(file);
   end_ = end;
-  finish_write();
   // Until the name is durable, a record must not be appended to this file.
   needs_rewrite_ = true;
+  finish_write();
   file_system_.sync_directory(directory_);
   needs_rewrite_ = false;
 }

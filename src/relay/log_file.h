@@ -24,6 +24,8 @@ class LogFile final : public LogStorage {
   // Throws kConflict for the format of a later release. A read error counts as damage.
   [[nodiscard]] ReplicaState load_state() override;
   void store_state(const ReplicaState& state, std::uint64_t kept_count) override;
+  // Rewrites the file once a third of it is unused.
+  void compact_entries(const ReplicaState& state, std::span<const std::uint64_t> indexes) override;
   void check_ownership() override;
 
  private:
@@ -37,6 +39,7 @@ class LogFile final : public LogStorage {
   static End read_records(File& file, ReplicaState& state);
   static End write_record(File& file, End end, const ReplicaState& state, std::uint64_t kept_count,
                           SerializedEntries entries);
+  [[nodiscard]] std::filesystem::path get_pending_path() const { return path_.string() + ".pending"; }
   void lock_directory();
   // Ends an access that has made the records up to end_ durable.
   void finish_write();

@@ -86,6 +86,42 @@ TEST_F(LogFileTest, EveryChangedByteAndEveryTruncationCostsTheId) {
   }
 }
 
+TEST_F(LogFileTest, FailureAtAnyOperationOfACompactionKeepsEveryEntry) {
+  constexpr std::size_t kAttachmentSizeBytes = 10'000;
+  for (const bool is_power_loss : {false, true}) {
+    bool has_failed = true;
+    for (std::size_t operation_count = 0; has_failed; ++operation_count) {
+      disk = MemoryFileSystem();
+      std::optional<LogFile> file(std::in_place, disk, kDirectory);
+      state = make_replica_state();
+      const std::uint64_t index = append_removable_attachment(std::string(kAttachmentSizeBytes, 'x'), state.chain);
+      file->store_state(state, 0);
+      has_failed = false;
+      disk.set_fault_hook([&, remaining_count = operation_count](auto&&...) mutable {
+        if (remaining_count-- != 0) return;
+        has_failed = true;
+        if (is_power_loss) disk.simulate_crash(0.5, operation_count);
+        throw Error(ErrorCode::kResourceExhausted, "the disk is full");
+      });
+      try {
+        file->compact_entries(state, state.chain.remove_attachments(index + 1));
+      } catch (const Error&) {
+        ASSERT_TRUE(has_failed);
+      }
+      disk.set_fault_hook(nullptr);
+      if (!is_power_loss) {
+        EXPECT_THAT(disk.list_directory(kDirectory), testing::ElementsAre(LogFile::kFileName));
+        state.chain.append_entry(make_payload_entry("later"));
+        file->store_state(state, index + 1);
+        disk.simulate_crash(0, operation_count);
+      }
+      file.reset();
+      ASSERT_EQ(describe_state(LogFile(disk, kDirectory).load_state()), describe_state(state)) << operation_count;
+    }
+    EXPECT_LT(read_whole_file(disk, kPath).size(), kAttachmentSizeBytes);
+  }
+}
+
 TEST_F(LogFileTest, ShorterRecordFollowsAFailedOne) {
   store_entries(1);
   {
@@ -159,11 +195,11 @@ TEST_F(LogFileTest, UnreadableFileIsDamaged) {
 TEST_F(LogFileTest, LaterFormatAndSecondProcessAreRefused) {
   store_entries(1);
   std::string header = read_whole_file(disk, kPath).substr(0, 24);
-  header[12] = 3;
+  header[12] = 4;
   const auto checksum = std::bit_cast<std::array<char, 8>>(compute_checksum(header));
   disk.create_file(kPath)->write_at(0, header.append(checksum.begin(), checksum.end()));
   LogFile file(disk, kDirectory);
-  EXPECT_THAT([&] { std::ignore = file.load_state(); }, throws_error(ErrorCode::kConflict, "format_version=3"));
+  EXPECT_THAT([&] { std::ignore = file.load_state(); }, throws_error(ErrorCode::kConflict, "format_version=4"));
   EXPECT_THAT([&] { LogFile(disk, kDirectory); }, throws_error(ErrorCode::kConflict, "another process"));
 }
 

@@ -3,8 +3,11 @@
 #include <cstdint>
 #include <deque>
 #include <map>
+#include <optional>
 #include <string>
+#include <vector>
 
+#include "catalog/log/log_payload.h"
 #include "proto/catalog_log.pb.h"
 
 namespace coreset {
@@ -14,19 +17,31 @@ using SerializedEntries = google::protobuf::RepeatedPtrField<std::string>;
 // Bounds a message unless it has a single entry. Takes 0.4 s at 20 Mbit/s.
 inline constexpr std::uint64_t kMaxLogBatchBytes = 1 << 20;
 
+// Returns the entry that has `payload`, without its time.
+[[nodiscard]] proto::LogEntry make_log_entry(LogPayload payload);
+
 // One copy of the log in memory: serialized LogEntry messages with chained hashes. Indexes start at 1. Not thread-safe.
 //
-// Invariant: the first entry is an EpochEntry. Two chains that have one position are equal up to it.
+// Invariant: the first entry is an EpochEntry. Two chains that have one position are equal up to it, except for
+// attachments that a committed entry has removed. Those change no position.
 class EntryChain {
  public:
   // Throws kInvalidArgument without effect if `entry` is malformed.
   void append_entry(std::string entry);
   // Keeps the first `entry_count` entries.
   void truncate_entries(std::uint64_t entry_count);
+  // Deletes the attachments that the entries up to `committed_index` remove. Returns the entries that have changed.
+  std::vector<std::uint64_t> remove_attachments(std::uint64_t committed_index);
 
   [[nodiscard]] std::uint64_t get_entry_count() const { return entries_.size(); }
   [[nodiscard]] std::uint64_t get_size_bytes() const { return size_bytes_; }
-  [[nodiscard]] const std::string& get_entry(std::uint64_t index) const { return entries_.at(index - 1).bytes; }
+  // Of the last entry whose removals remove_attachments has applied, or 0.
+  [[nodiscard]] std::uint64_t get_compacted_index() const { return compacted_index_; }
+  [[nodiscard]] std::string get_entry(std::uint64_t index) const;
+  // Whether `entry` is the one at `index`, with or without its attachments.
+  [[nodiscard]] bool has_entry(std::uint64_t index, std::string_view entry) const;
+  // Returns nothing for an EpochEntry.
+  [[nodiscard]] std::optional<LogPayload> get_payload(std::uint64_t index) const;
   // Returns the entries after `previous_index` that fit `max_size_bytes`, and at least one if any exists.
   [[nodiscard]] SerializedEntries list_entries(std::uint64_t previous_index, std::uint64_t max_size_bytes) const;
 
@@ -43,12 +58,19 @@ class EntryChain {
 
  private:
   struct Entry {
-    std::string bytes;
+    // What the hash covers.
+    SharedBytes bytes;
+    std::vector<SharedBytes> attachments;
     std::uint64_t hash = 0;
+
+    [[nodiscard]] std::uint64_t get_size_bytes() const;
   };
 
   std::deque<Entry> entries_;
   std::map<std::uint64_t, proto::EpochEntry> epoch_entries_;
+  // The removed_attachments that have not been applied, by the index of their entry.
+  std::map<std::uint64_t, google::protobuf::RepeatedPtrField<proto::AttachmentId>> pending_removals_;
+  std::uint64_t compacted_index_ = 0;
   std::uint64_t size_bytes_ = 0;
 };
 

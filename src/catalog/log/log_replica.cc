@@ -3,12 +3,18 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/message.h"
 #include "catalog/log/membership.h"
 
 namespace coreset {
 namespace {
+
+// Bounds the time for which one compaction delays the next commit.
+constexpr std::size_t kMaxCompactedEntryCount = 1024;
+// A failed compaction may have written a whole file.
+constexpr Milliseconds kCompactionRetryDelay = std::chrono::minutes(10);
 
 proto::LogSummary summarize_state(const ReplicaState& state) {
   proto::LogSummary summary;
@@ -84,7 +90,9 @@ bool LogReplica::apply_request(const proto::LogRequest& request, proto::LogReply
       store_state();
       return true;
     case proto::LogRequest::KIND_APPEND:
-      return !is_other_cluster && request.epoch() >= state_->promised_epoch && append_entries(request);
+      if (is_other_cluster || request.epoch() < state_->promised_epoch || !append_entries(request)) return false;
+      compact_entries(request);
+      return true;
     case proto::LogRequest::KIND_REPLACE_ID:
       state_->replica_id = runtime_.generate_identifier();
       is_dirty_ = true;
@@ -104,7 +112,7 @@ bool LogReplica::append_entries(const proto::LogRequest& request) {
   auto entry = has_previous ? request.entries().begin() : request.entries().end();
   // A delayed request must not remove the entries that followed it.
   for (; entry != request.entries().end() && index < chain.get_entry_count(); ++entry, ++index) {
-    if (chain.get_entry(index + 1) != *entry) break;
+    if (!chain.has_entry(index + 1, *entry)) break;
   }
   if (entry == request.entries().end()) {
     store_state();
@@ -121,6 +129,24 @@ bool LogReplica::append_entries(const proto::LogRequest& request) {
     throw;
   }
   return true;
+}
+
+void LogReplica::compact_entries(const proto::LogRequest& request) {
+  EntryChain& chain = state_->chain;
+  // Any later entries may be another leader's, which have not committed.
+  const std::uint64_t matched_index = request.previous().index() + request.entries_size();
+  uncompacted_indexes_.insert_range(chain.remove_attachments(std::min(request.compacted_index(), matched_index)));
+  uncompacted_indexes_.erase(uncompacted_indexes_.upper_bound(chain.get_entry_count()), uncompacted_indexes_.end());
+  if (uncompacted_indexes_.empty() || runtime_.get_monotonic_time() < compaction_time_) return;
+  const std::vector indexes(std::from_range, uncompacted_indexes_ | std::views::take(kMaxCompactedEntryCount));
+  try {
+    storage_.compact_entries(*state_, indexes);
+  } catch (const Error& error) {
+    spdlog::warn("cannot yet compact the catalog log: {}", error.what());
+    compaction_time_ = runtime_.get_monotonic_time() + kCompactionRetryDelay;
+    return;
+  }
+  uncompacted_indexes_.erase(uncompacted_indexes_.begin(), uncompacted_indexes_.upper_bound(indexes.back()));
 }
 
 }  // namespace coreset

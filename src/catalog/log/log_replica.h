@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <mutex>
 #include <optional>
+#include <set>
 
 #include "base/runtime.h"
 #include "catalog/log/log_storage.h"
@@ -27,6 +28,8 @@ class LogReplica {
   // Returns whether the request is accepted.
   bool apply_request(const proto::LogRequest& request, proto::LogReply& reply);
   bool append_entries(const proto::LogRequest& request);
+  // Follows an accepted `request`. A failure of the storage only defers it.
+  void compact_entries(const proto::LogRequest& request);
 
   LogStorage& storage_;
   Runtime& runtime_;
@@ -36,6 +39,9 @@ class LogReplica {
   std::uint64_t stored_count_ = 0;
   // Whether the storage may differ from state_.
   bool is_dirty_ = false;
+  // The entries whose removed attachments the storage may still have, and when it may next be asked to delete them.
+  std::set<std::uint64_t> uncompacted_indexes_;
+  Milliseconds compaction_time_ = Milliseconds::min();
 };
 
 }  // namespace coreset

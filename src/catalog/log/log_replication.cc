@@ -76,6 +76,7 @@ ReplicatedLog::Call ReplicatedLog::prepare_call(const State& state, const Peer& 
   call.request.set_kind(proto::LogRequest::KIND_APPEND);
   call.request.set_cluster_id(state.chain.get_cluster_id());
   call.request.set_epoch(epoch_);
+  call.request.set_compacted_index(state.chain.get_compacted_index());
   *call.request.mutable_previous() = state.chain.get_position(peer.previous_index);
   // Retries to a full disk must not load the link.
   *call.request.mutable_entries() = state.chain.list_entries(peer.previous_index, peer.error ? 0 : kMaxLogBatchBytes);
@@ -159,6 +160,7 @@ void ReplicatedLog::count_votes(State& state) {
   state.confirmed_round = std::max(state.confirmed_round, find_quorum_value(&Peer::answered_round));
   if (index < state.get_epoch_index() || index <= state.committed_index) return;
   state.committed_index = index;
+  state.chain.remove_attachments(index);
   state.commit_wait_start_time = now;
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <string>
 
 #include "catalog/log/entry_chain.h"
@@ -30,6 +31,10 @@ class LogStorage {
   // Atomically and durably replaces the stored state with `state`, whose first `kept_count` entries are stored already.
   // After an error, either state may be stored. Throws kDataLoss if the storage turns out to lack those entries.
   virtual void store_state(const ReplicaState& state, std::uint64_t kept_count) = 0;
+
+  // `state` is stored, but its entries at `indexes` have since lost attachments. Frees their space, now or in a later
+  // call. After an error, each attachment may or may not be stored.
+  virtual void compact_entries(const ReplicaState& state, std::span<const std::uint64_t> indexes) = 0;
 
   // Throws kFenced if another leader may have written to the storage since load_state, and kDataLoss if the stored
   // state was removed or replaced.

@@ -3,8 +3,6 @@
 
 #include <algorithm>
 
-#include "base/message.h"
-
 namespace coreset {
 namespace {
 
@@ -111,12 +109,12 @@ void ReplicatedLog::wait_until_established() {
   wait_until(state, [&] { return state->is_established(); });
 }
 
-void ReplicatedLog::replay_entries(const std::function<void(std::uint64_t, std::string_view)>& visit_entry) {
+void ReplicatedLog::replay_entries(const EntryVisitor& visit_entry) {
   const std::uint64_t entry_count = state_.lock()->chain.get_entry_count();
   wait_for_commit(entry_count);
   for (std::uint64_t index = 1; index <= entry_count; ++index) {
-    const auto entry = parse_message<proto::LogEntry>(state_.lock()->chain.get_entry(index));
-    if (entry.has_payload()) visit_entry(index, entry.payload());
+    const std::optional<LogPayload> payload = state_.lock()->chain.get_payload(index);
+    if (payload) visit_entry(index, *payload);
   }
 }
 
@@ -128,7 +126,7 @@ void ReplicatedLog::queue_entry(State& state, proto::LogEntry& entry) {
   state.work_signal.notify_waiters();
 }
 
-proto::LogPosition ReplicatedLog::append_entry(std::string payload) {
+proto::LogPosition ReplicatedLog::append_entry(LogPayload payload) {
   const auto state = state_.lock();
   check_fence(*state);
   if (state->committed_index < state->chain.get_entry_count() &&
@@ -136,8 +134,7 @@ proto::LogPosition ReplicatedLog::append_entry(std::string payload) {
       !state->has_working_quorum(QuorumKind::kWrite)) {
     throw make_quorum_error(*state);
   }
-  proto::LogEntry entry;
-  entry.set_payload(std::move(payload));
+  proto::LogEntry entry = make_log_entry(std::move(payload));
   queue_entry(*state, entry);
   return state->chain.get_last_position();
 }

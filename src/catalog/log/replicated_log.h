@@ -55,8 +55,8 @@ class ReplicatedLog final : public CatalogLog {
   void wait_until_established();
 
   // First waits for the queued entries, so that the caller continues from the end of the log.
-  void replay_entries(const std::function<void(std::uint64_t, std::string_view)>& visit_entry) override;
-  proto::LogPosition append_entry(std::string payload) override;
+  void replay_entries(const EntryVisitor& visit_entry) override;
+  proto::LogPosition append_entry(LogPayload payload) override;
   void wait_for_commit(std::uint64_t index) override;
   void confirm_leadership() override;
   [[nodiscard]] proto::LogPosition get_committed_position() const override;

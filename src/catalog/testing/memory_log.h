@@ -1,6 +1,6 @@
 #pragma once
 
-#include <string>
+#include <ranges>
 #include <vector>
 
 #include "base/guarded.h"
@@ -12,16 +12,20 @@ namespace coreset {
 // A log whose entries commit at once and are not stored, for tests of the catalog's clients.
 class MemoryLog : public CatalogLog {
  public:
-  void replay_entries(const std::function<void(std::uint64_t, std::string_view)>& visit_entry) override {
-    for (const auto entries = entries_.lock(); const Entry& entry : *entries) {
-      visit_entry(entry.position.index(), entry.payload);
+  void replay_entries(const EntryVisitor& visit_entry) override {
+    const auto entries = entries_.lock();
+    std::vector<LogPayload> payloads(std::from_range, *entries | std::views::transform(&Entry::payload));
+    for (const LogPayload& payload : payloads) {
+      for (const proto::AttachmentId& removed : payload.removed_attachments)
+        payloads.at(removed.index() - 1).attachments.at(removed.ordinal()).reset();
     }
+    for (std::uint64_t index = 0; const LogPayload& payload : payloads) visit_entry(++index, payload);
   }
-  proto::LogPosition append_entry(std::string payload) override {
+  proto::LogPosition append_entry(LogPayload payload) override {
     const auto entries = entries_.lock();
     proto::LogPosition position;
     position.set_index(entries->size() + 1);
-    position.set_hash(compute_checksum(payload, entries->empty() ? 0 : entries->back().position.hash()));
+    position.set_hash(compute_checksum(payload.bytes, entries->empty() ? 0 : entries->back().position.hash()));
     return entries->emplace_back(position, std::move(payload)).position;
   }
   void wait_for_commit(std::uint64_t /*index*/) override {}
@@ -42,7 +46,7 @@ class MemoryLog : public CatalogLog {
  private:
   struct Entry {
     proto::LogPosition position;
-    std::string payload;
+    LogPayload payload;
   };
 
   Guarded<std::vector<Entry>> entries_;

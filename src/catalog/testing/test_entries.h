@@ -15,6 +15,15 @@ inline std::string make_payload_entry(std::string payload) {
   return entry.SerializeAsString();
 }
 
+// Appends an entry with that attachment, and one that removes it. Returns the index of the first.
+inline std::uint64_t append_removable_attachment(std::string attachment, EntryChain& chain) {
+  chain.append_entry(make_log_entry({"owner", {intern_bytes(std::move(attachment))}}).SerializeAsString());
+  proto::AttachmentId removed;
+  removed.set_index(chain.get_entry_count());
+  chain.append_entry(make_log_entry({.bytes = "removal", .removed_attachments = {removed}}).SerializeAsString());
+  return removed.index();
+}
+
 // Has the log's first entry.
 inline ReplicaState make_replica_state(std::string location = "") {
   ReplicaState state{.replica_id = 7, .promised_epoch = 1, .location = std::move(location)};

@@ -1,5 +1,7 @@
 #include "simulation/log/log_world.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 
 namespace coreset {
@@ -33,6 +35,10 @@ void LogNode::store_state(const ReplicaState& state, std::uint64_t kept_count) {
   for (std::uint64_t index = kept_count + 1; index <= state.chain.get_entry_count(); ++index) {
     disk.chain.append_entry(state.chain.get_entry(index));
   }
+}
+
+void LogNode::compact_entries(const ReplicaState& state, std::span<const std::uint64_t> /*indexes*/) {
+  store_state(state, 0);
 }
 
 class LogWorld::Peers final : public LogPeers {
@@ -111,6 +117,11 @@ proto::LogReply LogWorld::deliver_request(LogNode& node, const proto::LogRequest
     reply.set_promised_epoch(request.epoch());
     return reply;
   }
+  if (options_.missing_rule == MissingRule::kCommittedRemoval) {
+    proto::LogRequest premature = request;
+    premature.set_compacted_index(UINT64_MAX);
+    return node.replica->handle_request(premature);
+  }
   proto::LogReply reply = node.replica->handle_request(request);
   if (options_.missing_rule == MissingRule::kEpochRanking && reply.summary().has_last_epoch_entry()) {
     reply.mutable_summary()->mutable_last_epoch_entry()->set_epoch(1);
@@ -187,14 +198,33 @@ void LogWorld::open_log(Leader& leader, const std::optional<ForcedRecovery>& for
                                                kSimulatedHeartbeatInterval);
   leader.log->wait_until_established();
   check_commits(*leader.log, commits, "a recovery");
-  leader.log->replay_entries([&](std::uint64_t index, std::string_view payload) { record_commit(index, payload); });
+  check_replay(*leader.log);
+}
+
+void LogWorld::check_replay(ReplicatedLog& log) {
+  std::set<std::uint64_t> missing_indexes;
+  std::set<std::uint64_t> expected_indexes;
+  log.replay_entries([&](std::uint64_t index, const LogPayload& payload) {
+    record_commit(index, payload.bytes);
+    if (std::ranges::contains(payload.attachments, nullptr)) missing_indexes.insert(index);
+    if (removed_indexes_.contains(payload.bytes)) expected_indexes.insert(removed_indexes_.at(payload.bytes));
+  });
+  if (missing_indexes == expected_indexes) return;
+  record_violation(
+      fmt::format("a replay has no attachments at indexes={}, expected {}", missing_indexes, expected_indexes));
 }
 
 proto::LogPosition LogWorld::commit_entry(ReplicatedLog& log, std::size_t size_bytes) {
   const std::vector<proto::LogPosition> commits = commits_;
   std::string payload = std::to_string(++payload_count_);
+  LogPayload logged{.attachments = {intern_bytes("attachment " + payload)}};
   payload.resize(std::max(payload.size(), size_bytes), ' ');
-  const proto::LogPosition position = log.append_entry(payload);
+  logged.bytes = payload;
+  if (payload_count_ % 2 == 0 && !commits.empty() && log.has_position(commits.back())) {
+    logged.removed_attachments.emplace_back().set_index(commits.back().index());
+    removed_indexes_[payload] = commits.back().index();
+  }
+  const proto::LogPosition position = log.append_entry(std::move(logged));
   log.wait_for_commit(position.index());
   check_commits(log, commits, "a commit");
   record_commit(position.index(), payload);

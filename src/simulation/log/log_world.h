@@ -17,17 +17,19 @@ namespace coreset {
 // The network or a disk behaves as a protocol without that rule would, so the production code needs no switch.
 enum class MissingRule : std::uint8_t {
   kNone,
-  kDoubleOverlap,  // A recovery takes a plain majority: an unreachable relay's seal is forged, with an empty log.
-  kWriteQuorum,    // An unreachable relay's acknowledgment is forged.
-  kAppendFence,    // A replica accepts entries below its promise.
-  kEpochRanking,   // The longest log is adopted, whatever its epoch.
-  kReplicaId,      // An erased disk keeps its ID.
+  kDoubleOverlap,     // A recovery takes a plain majority: an unreachable relay's seal is forged, with an empty log.
+  kWriteQuorum,       // An unreachable relay's acknowledgment is forged.
+  kAppendFence,       // A replica accepts entries below its promise.
+  kEpochRanking,      // The longest log is adopted, whatever its epoch.
+  kReplicaId,         // An erased disk keeps its ID.
+  kCommittedRemoval,  // A replica removes attachments as soon as it has the entry that names them.
 };
 
 // One replica's host, with its disk in memory.
 struct LogNode final : LogStorage {
   ReplicaState load_state() override;
   void store_state(const ReplicaState& state, std::uint64_t kept_count) override;
+  void compact_entries(const ReplicaState& state, std::span<const std::uint64_t> indexes) override;
   void check_ownership() override;
   std::string describe_server() override { return server; }
 
@@ -97,6 +99,7 @@ class LogWorld {
 
   // These throw the log's errors, and record what contradicts an earlier commit.
   void open_log(Leader& leader, const std::optional<ForcedRecovery>& forced = {});
+  // Each entry has an attachment, and every second one removes that of the last commit.
   proto::LogPosition commit_entry(ReplicatedLog& log, std::size_t size_bytes = 0);
   void confirm_leadership(ReplicatedLog& log);
 
@@ -113,6 +116,8 @@ class LogWorld {
   proto::LogReply deliver_request(LogNode& node, const proto::LogRequest& request);
   [[nodiscard]] std::optional<proto::LogReply> forge_reply(const std::string& name, const proto::LogRequest& request);
   void record_commit(std::uint64_t index, std::string_view payload);
+  // Records the commits of a replay, and checks that it has exactly the attachments that none of them has removed.
+  void check_replay(ReplicatedLog& log);
   // Checks that `log` has every entry of `commits`.
   void check_commits(const ReplicatedLog& log, const std::vector<proto::LogPosition>& commits,
                      std::string_view operation);
@@ -130,6 +135,8 @@ class LogWorld {
   // What leaders have reported as committed, and what they have acknowledged.
   std::map<std::uint64_t, std::string> payloads_;
   std::vector<proto::LogPosition> commits_;
+  // The index of the entry whose attachment a payload removes.
+  std::map<std::string, std::uint64_t> removed_indexes_;
   std::string violation_;
 };
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <boost/scope/scope_exit.hpp>
 #include <cstdlib>
+#include <ranges>
 
 #include "simulation/log/log_world.h"
 
@@ -95,7 +96,7 @@ class Schedule {
       world_.confirm_leadership(log);
     } else {
       // Uncommitted entries make a deposed leader's log the longest.
-      for (std::size_t count = operation <= 4 ? 10 : 0; count > 0; --count) log.append_entry("unacknowledged");
+      for (std::size_t count = operation <= 4 ? 10 : 0; count > 0; --count) log.append_entry({"unacknowledged"});
       world_.commit_entry(log);
     }
   }
@@ -233,6 +234,15 @@ TEST_P(WeakenedScheduleTest, LosesACommit) {
 
 LogWorldOptions make_members(std::size_t relay_count, MissingRule missing_rule = MissingRule::kNone) {
   return {.relay_count = relay_count, .member_relay_count = relay_count, .missing_rule = missing_rule};
+}
+
+TEST(CompactionScheduleTest, RemovalBeforeItsCommitLosesAnAttachment) {
+  spdlog::set_level(spdlog::level::off);
+  const Scenario scenario{"PrematureRemoval", make_members(3, MissingRule::kCommittedRemoval)};
+  const auto loses_attachment = [&](std::uint64_t seed) {
+    return Schedule(scenario, seed).get_world().get_violation().contains("has no attachments");
+  };
+  EXPECT_TRUE(std::ranges::any_of(std::views::iota(0, 20'000), loses_attachment));
 }
 
 INSTANTIATE_TEST_SUITE_P(

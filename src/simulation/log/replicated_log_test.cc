@@ -62,10 +62,10 @@ TEST(ReplicatedLogTest, EmptyReplicasCatchUpInBoundedMessages) {
 TEST(ReplicatedLogTest, EntryWithoutQuorumBlocksOthersAndCommitsLater) {
   run_leader(1, [](LogWorld& world, LogWorld::Leader& leader) {
     world.get_node("r0").is_full = true;
-    const proto::LogPosition position = leader.log->append_entry("first");
+    const proto::LogPosition position = leader.log->append_entry({"first"});
     EXPECT_THAT([&] { leader.log->wait_for_commit(position.index()); },
                 throws_error(ErrorCode::kResourceExhausted, "relay=r0: the disk is full"));
-    EXPECT_THAT([&] { leader.log->append_entry("second"); }, throws_error(ErrorCode::kResourceExhausted));
+    EXPECT_THAT([&] { leader.log->append_entry({"second"}); }, throws_error(ErrorCode::kResourceExhausted));
     world.get_scheduler().sleep_for(std::chrono::minutes(1));
     world.get_node("r0").is_full = false;
     leader.log->wait_for_commit(position.index());
@@ -76,7 +76,7 @@ TEST(ReplicatedLogTest, EntryWithoutQuorumBlocksOthersAndCommitsLater) {
 TEST(ReplicatedLogTest, AcknowledgmentExpiresAfterTheRoundTimeout) {
   run_leader(3, [](LogWorld& world, LogWorld::Leader& leader) {
     for (const char* relay : {"r1", "r2"}) world.get_node(relay).is_reachable = false;
-    const proto::LogPosition position = leader.log->append_entry("entry");
+    const proto::LogPosition position = leader.log->append_entry({"entry"});
     world.get_scheduler().sleep_for(Milliseconds(1000));
     world.get_node("r0").is_reachable = false;
     world.get_scheduler().sleep_for(kRoundTimeout);

@@ -141,8 +141,8 @@ class Workload : public SiteFixture {
     EXPECT_EQ(get_state_number(report.version), expected_version);
     // A drop needs no disk.
     if (expected_version >= 8) return;
-    catalog->log.replay_entries([&](std::uint64_t index, std::string_view payload) {
-      const auto entry = parse_message<proto::CatalogEntry>(payload);
+    catalog->log.replay_entries([&](std::uint64_t index, const LogPayload& payload) {
+      const auto entry = parse_message<proto::CatalogEntry>(payload.bytes);
       if (std::ranges::any_of(entry.site_changes(), &proto::SiteChange::has_command)) acknowledged_index_ = index;
     });
   }
