@@ -265,7 +265,6 @@ class Client:
     ) -> Operation:
         """Starts an ingest at every site, where {site} and {region} expand in `paths`: absolute ones or s3:// URIs."""
         patterns = [os.fspath(path) for path in ([paths] if isinstance(paths, str | os.PathLike) else paths)]
-        options.pop("allow_multiline_fields", None)  # It is the default.
         if options.get("delimiter") in ("tab", r"\t"):
             options["delimiter"] = "\t"
         return self._create_operation("/v1/operations/ingest", idempotency_key, paths=patterns, **options)

@@ -58,7 +58,10 @@ def track_consumption(source: Any) -> Any:
     """Returns a reader of a single-pass stream. Refuses one that an earlier call, even a failed one, has read."""
     import pyarrow as pa
 
-    if id(source) in _consumed_sources:
+    # Of PyArrow's readers, only that of the IPC format counts its batches.
+    if id(source) in _consumed_sources or (
+        isinstance(source, pa.ipc.RecordBatchStreamReader) and source.stats.num_record_batches > 0
+    ):
         raise ValueError("an earlier call has consumed rows of it, and it can be read only once; open it again")
     reader = open_batch_reader(source.__arrow_c_stream__())
 
@@ -130,6 +133,9 @@ def export_arrow_stream(source: Any, default_column_name: str = "vector") -> obj
             source = pa.table({str(getattr(source, "name", None) or default_column_name): pa.chunked_array(source)})
         elif isinstance(source, Iterator) or hasattr(type(source), "read_next_batch"):
             source = track_consumption(source)
+        elif type(source).__name__ == "DuckDBPyRelation":
+            # Its stream would continue the result that fetchone() has opened. A derived relation has none.
+            source = source.set_alias(source.alias)
         return source.__arrow_c_stream__()
 
 

@@ -44,8 +44,7 @@ def format_flags(options: Mapping[str, object]) -> list[str]:
             if value is True:
                 flags.append(flag)
             elif value is not None and value is not False:
-                # With "--name=", the parser would take the next argument as the value.
-                flags += [f"{flag}={value}"] if value != "" else [flag, ""]
+                flags.append(f"{flag}={value}")
     return flags
 
 
@@ -72,7 +71,13 @@ def format_reader_flags(options: ReaderOptions) -> list[str]:
     if header is not None and not isinstance(header, bool | np.bool_):
         raise InvalidArgumentError(f"header={header!r}, expected True if the first line holds column names, or False")
     booleans = {name: check_boolean(name, options.get(name)) for name in BOOLEAN_READER_OPTIONS}
-    return format_flags({**options, **booleans, "no_header": header is not None and not header})
+    # As on the command line, a single string is a comma-separated list.
+    columns = {
+        option: [str(name).replace(",", "\\,") for name in names]
+        for option, names in options.items()
+        if option.endswith("_columns") and isinstance(names, Iterable) and not isinstance(names, str)
+    }
+    return format_flags({**options, **booleans, **columns, "no_header": header is not None and not header})
 
 
 def start_program(arguments: Sequence[str], stdout: IO[Any] | int, stderr: IO[Any] | int) -> subprocess.Popen[str]:

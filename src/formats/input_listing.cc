@@ -271,6 +271,7 @@ std::vector<std::vector<fs::path>> list_files_by_path(std::span<const fs::path> 
     const std::vector files(std::from_range, lists | std::views::join);
     check_files_are_distinct(files);
     check_files_are_outside_tables(files);
+    check_parts_are_of_one_write(files);
     check_parts_are_complete(directory_files);
     return lists;
   });

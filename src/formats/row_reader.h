@@ -44,6 +44,8 @@ struct ReaderOptions {
   bool has_decimal_point = false;
   // CSV. By default the first line decides, and an ambiguous one is refused.
   std::optional<bool> has_header;
+  // CSV: a quoted field is one value even if each of its lines is a complete row, as between two stray quotes.
+  bool allow_multiline_fields = false;
   // Skips and counts null, ragged and non-finite rows instead of refusing the file.
   bool skip_invalid_rows = false;
   // Ingest records no rounding errors, so that no job is refused for them.
@@ -52,6 +54,10 @@ struct ReaderOptions {
   bool suggests_options = true;
   // An ingest has accepted the file, perhaps by the rules of an earlier release, so it is not inspected again.
   bool is_ingested = false;
+  // Of such a file: its decimals are converted as an earlier release did, by way of long double.
+  bool rounds_decimals_twice = false;
+  // If not empty, it stands for the file's path where its extension and its KEY=VALUE directories matter.
+  std::filesystem::path link_path;
   // CSV without a header: reordered columns keep their generated names. Set only if all files get the same options.
   bool names_reordered_columns = false;
   // Parquet. If not empty, a file must have these columns, and the options above name no others.

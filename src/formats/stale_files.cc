@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 #include <map>
+#include <optional>
 #include <ranges>
 #include <regex>
 #include <set>
@@ -56,6 +57,31 @@ std::vector<std::string> list_matching_names(const fs::path& directory, const ch
               directory.string(), format_name);
 }
 
+bool is_cache_file(const fs::path& path) { return matches_pattern(path, "cache-????????+([0-9a-f])*.arrow"); }
+
+[[noreturn]] void refuse_cache_file(const fs::path& path) {
+  throw Error(ErrorCode::kInvalidArgument,
+              "cannot read path={}: it is a Hugging Face cache file, which repeats rows of other files; remove it, or "
+              "pass only the data files by name",
+              path.string());
+}
+
+struct Shard {
+  std::string pattern;  // The name without these numbers.
+  std::size_t index;
+  std::size_t count;
+};
+
+std::optional<Shard> parse_shard_name(const fs::path& path) {
+  // Names such as week_1_of_52 and top_10_of_2030 count no shards. A hash of the contents may follow the count.
+  static const std::regex kShardPattern(
+      R"((.*(?:part|shard|chunk)\D?|(?:.*\D)?(?=\d+.of.0))(\d{1,9})[-_]of[-_](\d{1,9})(?:-[0-9a-f]{16})?(\D.*))");
+  const std::string name = path.filename();
+  std::smatch match;
+  if (!name.contains("of") || !std::regex_match(name, match, kShardPattern)) return std::nullopt;
+  return Shard{match.str(1) + '*' + match.str(4), std::stoul(match.str(2)), std::stoul(match.str(3))};
+}
+
 }  // namespace
 
 // Databricks marks each write by _started_ID and _committed_ID, and keeps overwritten files until a VACUUM.
@@ -104,30 +130,30 @@ fs::path get_directory_columns(const fs::path& file) {
   return columns;
 }
 
-void check_parts_are_complete(std::span<const fs::path> files) {
-  // Names such as week_1_of_52 and top_10_of_2030 count no shards. A hash of the contents may follow the count.
-  static const std::regex kShardPattern(
-      R"((.*(?:part|shard|chunk)\D?|(?:.*\D)?(?=\d+.of.0))(\d{1,9})[-_]of[-_](\d{1,9})(?:-[0-9a-f]{16})?(\D.*))");
-  using Series = std::pair<fs::path, std::size_t>;  // The directory columns and the rest of the name; the count.
-  std::map<Series, std::multimap<std::size_t, fs::path>> shards;
-  std::map<fs::path, std::pair<std::size_t, std::set<std::size_t>>>
-      writes;  // By directory and name: count and indexes.
+void check_parts_are_of_one_write(std::span<const fs::path> files) {
+  std::map<fs::path, std::pair<std::size_t, std::set<std::size_t>>> writes;  // By pattern: the count and the indexes.
+  std::map<fs::path, const fs::path*> first_files;                           // By directory.
   for (const fs::path& path : files) {
-    check_argument(files.size() == 1 || !matches_pattern(path, "cache-????????+([0-9a-f])*.arrow"),
-                   "cannot read path={}: it is a Hugging Face cache file, which repeats rows of other files; remove "
-                   "it, or pass the data files by name",
-                   path.string());
-    const std::string name = path.filename();
-    std::smatch match;
-    if (!name.contains("of") || !std::regex_match(name, match, kShardPattern)) continue;
-    const std::string pattern = match.str(1) + '*' + match.str(4);
-    const Series series(get_directory_columns(path) / pattern, std::stoul(match.str(3)));
-    const std::size_t index = shards[series].emplace(std::stoul(match.str(2)), path)->first;
-    auto& [count, indexes] = writes[path.parent_path() / pattern];
-    if (indexes.empty()) count = series.second;
-    check_argument(count == series.second && indexes.insert(index).second,
-                   "cannot read path={}: the files {} beside it are shards of different writes; remove the stale ones",
-                   path.string(), pattern);
+    const fs::path& first_file = *first_files.emplace(path.parent_path(), &path).first->second;
+    if (is_cache_file(path) != is_cache_file(first_file)) refuse_cache_file(is_cache_file(path) ? path : first_file);
+    const std::optional<Shard> shard = parse_shard_name(path);
+    if (!shard) continue;
+    auto& [count, indexes] = writes[path.parent_path() / shard->pattern];
+    if (indexes.empty()) count = shard->count;
+    check_argument(
+        count == shard->count && indexes.insert(shard->index).second,
+        "cannot read path={}: the files {} beside it are shards of different writes; leave out the stale ones",
+        path.string(), shard->pattern);
+  }
+}
+
+void check_parts_are_complete(std::span<const fs::path> files) {
+  using Series = std::pair<fs::path, std::size_t>;  // The directory columns and the pattern; the count.
+  std::map<Series, std::multimap<std::size_t, fs::path>> shards;
+  for (const fs::path& path : files) {
+    if (files.size() > 1 && is_cache_file(path)) refuse_cache_file(path);
+    if (const std::optional<Shard> shard = parse_shard_name(path))
+      shards[{get_directory_columns(path) / shard->pattern, shard->count}].emplace(shard->index, path);
   }
   for (const auto& [series, paths] : shards) {
     const std::size_t index_count = std::set(std::from_range, paths | std::views::keys).size();

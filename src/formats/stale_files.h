@@ -18,7 +18,11 @@ void check_files_are_outside_tables(std::span<const std::filesystem::path> files
 // Returns the KEY=VALUE directories of `file`.
 [[nodiscard]] std::filesystem::path get_directory_columns(const std::filesystem::path& file);
 
-// Refuses cache files, and shards such as t-00001-of-00002 unless they are all of one write. That may span
+// Refuses files of one directory that no single write has made: a cache file and its source, or shards such as
+// t-00001-of-00002 and t-00002-of-00003.
+void check_parts_are_of_one_write(std::span<const std::filesystem::path> files);
+
+// For all files of directories. Refuses cache files, and a series of shards that lacks one. A series may span
 // directories, such as sites, but not the values of a KEY=VALUE directory.
 void check_parts_are_complete(std::span<const std::filesystem::path> files);
 

@@ -15,7 +15,6 @@ def predict_labels(path, model_directory, **options):
     return pd.read_parquet(output_path)["label"]
 
 
-@pytest.mark.xfail(strict=True, raises=CommandError, reason="the ID type of a part without rows counts as integers")
 def test_part_without_rows_is_accepted(rows, tmp_path):
     frame = pd.DataFrame({"shopper": [f"u{index}" for index in range(len(rows))], "embedding": list(rows)})
     (directory := tmp_path / "input").mkdir()
@@ -25,14 +24,13 @@ def test_part_without_rows_is_accepted(rows, tmp_path):
     assert len(predict_labels(directory, tmp_path / "model", id_column="shopper")) == len(rows)
 
 
-@pytest.mark.xfail(strict=True, raises=CommandError, reason="the model replaces a name's invalid UTF-8 by U+FFFD")
-def test_windows_1252_header_is_accepted_unless_the_job_refuses_it(rows, tmp_path):
-    frame = pd.DataFrame(rows, columns=["quantité", *"bcdef"])
+def test_windows_1252_header_is_matched_with_the_model(rows, tmp_path):
+    frame = pd.DataFrame(rows, columns=["quantité", "größe", *"cdef"])
     frame.to_csv(path := tmp_path / "rows.csv", index=False, encoding="cp1252")
-    with suppress(CommandError):
-        run_job(path, tmp_path / "model", k=4, threads=2, json=True)
-    if (tmp_path / "model/model.cbor").exists():
-        assert len(predict_labels(path, tmp_path / "model")) == len(rows)
+    run_job(path, tmp_path / "model", k=4, threads=2, json=True)
+    expected_labels = predict_labels(path, tmp_path / "model")
+    frame.iloc[:, ::-1].to_csv(path, index=False, encoding="cp1252")
+    np.testing.assert_array_equal(predict_labels(path, tmp_path / "model"), expected_labels)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a dataset keeps no order of columns without names")

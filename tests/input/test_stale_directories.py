@@ -64,14 +64,39 @@ def test_summary_applies_to_a_subdirectory_that_it_lists(fleet, tmp_path, day):
     [
         (["t-00000-of-00002.parquet", "t-00001-of-00002.parquet", "t-00002-of-00003.parquet"], "different writes"),
         ([f"t-00000-of-00001-{digit * 16}.parquet" for digit in "ab"], "different writes"),
+        (["shop-train.arrow", "cache-0123456789abcdef.arrow"], "cache-0123456789abcdef.arrow: it is a Hugging Face"),
+    ],
+)
+def test_parts_of_different_writes_are_refused_even_if_they_are_named(tmp_path, names, message):
+    write_parts(tmp_path, names)
+    paths = [tmp_path / name for name in names]
+    for source in (tmp_path, paths):
+        with pytest.raises(coreset.InvalidArgumentError, match=message):
+            count_rows(source)
+    assert count_rows(paths[:-1]) == 100 * len(paths[:-1])
+    assert count_rows(paths[-1:]) == 100
+
+
+def test_named_files_are_all_or_none_of_those_in_a_summary(tmp_path):
+    write_summarized_parts(tmp_path, ["dt=1/0.parquet", "dt=1/1.parquet", "dt=1/2.parquet"])
+    write_parts(tmp_path, ["dt=1/3.parquet", "dt=1/4.parquet"])
+    paths = sorted(tmp_path.glob("dt=1/*.parquet"))
+    assert count_rows(paths[:2]) == count_rows(paths[3:]) == 200
+    with pytest.raises(coreset.InvalidArgumentError, match=r"_metadata does not list path=.*3\.parquet"):
+        count_rows(paths)
+
+
+@pytest.mark.parametrize(
+    ("names", "message"),
+    [
         (["t-00000-of-00003.parquet", "t-00002-of-00003.parquet"], "shard_count=3, but file_count=2"),
         (["part_1_of_3.parquet", "part_2_of_3.parquet"], "shard_count=3, but file_count=2"),
         (["a/t-000-of-002.parquet", "a/t-001-of-002.parquet", "b/t-000-of-002.parquet"], "missing shards"),
         (["day=0/t-00000-of-00002.parquet", "day=1/t-00001-of-00002.parquet"], "missing shards"),
-        (["shop-train.arrow", "cache-0123456789abcdef.arrow"], "cache-0123456789abcdef.arrow: it is a Hugging Face"),
+        ([f"cache-0123456789abcdef_{index}.arrow" for index in (0, 1)], "it is a Hugging Face cache file"),
     ],
 )
-def test_stale_or_missing_shards_are_refused_unless_the_files_are_named(tmp_path, names, message):
+def test_missing_shards_and_cache_files_are_refused_unless_the_files_are_named(tmp_path, names, message):
     write_parts(tmp_path, names)
     with pytest.raises(coreset.InvalidArgumentError, match=message):
         count_rows(tmp_path)

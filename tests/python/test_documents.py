@@ -37,5 +37,4 @@ def test_response_type_has_the_required_members_and_no_unknown_one(type_name, sc
 )
 def test_request_accepts_every_option(type_name, schema_name):
     members, schema_members = list_members(type_name, schema_name)
-    # The client sends no allow_multiline_fields, which is the default.
-    assert members - {"allow_multiline_fields"} <= schema_members
+    assert members <= schema_members

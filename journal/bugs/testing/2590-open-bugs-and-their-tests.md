@@ -19,16 +19,9 @@ The causes come from reading the code.
 
 | Bug | Cause | Test |
 |---|---|---|
-| `[2030]` purges `2030`; a column with a comma cannot be selected | CLI11 parses list syntax | `test_literal_names.py`, `test_feature_selection.py` |
-| Files registered through a link fail once it moves | The link's path is stored | `test_literal_names.py` |
-| `column0` is a feature; `*` omits scalars beside a list; a constant `All` is refused | Rules on names, types and the last row | `test_feature_selection.py` |
-| A previewed DuckDB relation, and Swiss thousands, lose rows | The stream continues an open result; U+2019 is no known separator | `test_omitted_rows.py` |
 | The largest segment's ID moves unlisted | The check of a cluster counts the omitted date | `test_advancing_columns.py` |
 | Equal rows get two centers; `--allow-precision-loss` is ignored | Only some partitions get an origin | `test_float32_limits.py` |
 | A column near 1e-50 is constant | It underflows before it is scaled | The same |
-| Decimals and their digits in CSV have two digests | A decimal is rounded twice | `test_decimal_exports.py` |
-| `predict` refuses an empty part, and a Windows-1252 header | The part's ID type counts; the model replaces invalid UTF-8 | `test_predicted_files.py` |
-| `Spread` collides with a profile's `spread` | Names are compared with their case | `test_profile_columns.py` |
 | Jobs fail on `arrow.bool8` files that an earlier release registered | The column is now read differently | None: no fixture registers a file |
 
 ## Found by independent tests of nightly use, erasure and limits, and by a code review
@@ -56,6 +49,5 @@ The causes come from reading the code.
 | Constants of 0.1.0 are rounded or refused | Its format has no rounding errors | `test_upgraded_rows.py` |
 | Bytes are miscounted after a relay's rollback; a dump fails beside a drop; a full disk blocks a conversion | [1860](../../decisions/faults/1860-charging-a-lost-relay-session.md), [1630](../../decisions/jobs/1630-postgresql-roles-publications-and-dumps.md); a conversion writes headers | None; not reproduced |
 
-The input cannot decide these, so they have no test: ambiguous CSV files ([1610](../../decisions/input/1610-input-rules-on-structure-and-names.md)), a partly read reader
+The input cannot decide these, so they have no test: ambiguous CSV files ([2772](../../decisions/input/2772-equal-files-with-two-readings.md)), most partly read readers
 ([1611](../../decisions/input/1611-spent-streams-and-stale-directories.md)), and whether an append with equal features and other IDs holds the purged people.
-Parts that are named as arguments are read as given, which `test_stale_directories.py` requires.

@@ -104,6 +104,7 @@ Json encode_ingest(const IngestCommandOptions& options) {
           {"delimiter", reader.delimiter ? Json(std::string(1, *reader.delimiter)) : Json()},
           {"decimal_comma", reader.has_decimal_comma},
           {"decimal_point", reader.has_decimal_point},
+          {"allow_multiline_fields", reader.allow_multiline_fields},
           {"header", reader.has_header ? Json(*reader.has_header) : Json()},
           {"skip_invalid_rows", reader.skip_invalid_rows},
           {"allow_precision_loss", reader.allow_precision_loss}};

@@ -10,6 +10,7 @@
 #include "cli/coreset/interrupt.h"
 #include "cli/coreset/supervision.h"
 #include "cli/exit_process.h"
+#include "cli/literal_arguments.h"
 #include "formats/arrow/s3_object_store.h"
 
 namespace coreset {
@@ -63,7 +64,7 @@ int run_program(int argument_count, char** arguments) {
                         "For a parent program: stop when standard input closes, and report progress as JSON lines");
   for (const auto& [name, define_command] : get_command_definitions()) define_command(*app.add_subcommand(name));
   try {
-    app.parse(argument_count, arguments);
+    parse_literal_arguments(app, argument_count, arguments);
   } catch (const CLI::RuntimeError& error) {
     return error.get_exit_code();
   } catch (const CLI::ParseError& error) {

@@ -42,18 +42,17 @@ class FileLabeler {
 
   void label_file(const std::string& site, const std::filesystem::path& path, const std::stop_token& stop_token) {
     const std::unique_ptr<RowReader> reader = open_row_reader(path, reader_options_);
-    if (!writer_) {
-      id_type_ = reader->get_id_type();
-      writer_.emplace(output_path_, id_type_, ParquetMetadata{{"source_job_id", predictor_.get_model().job_id}});
-    }
-    check_argument(reader->get_id_type() == id_type_,
-                   "cannot label {}: --id-column={:?} has integers in some files and strings in others", path.string(),
-                   reader_options_.id_column);
-    check_same_columns(*reader, path);
     const auto read_chunk = [&] {
       return read_source_rows(*reader, std::min(kChunkValueCount, kMaxChunkRowCount * reader->get_dimension()));
     };
-    for (SourceRows chunk = read_chunk(); !chunk.file_row_indexes.empty();) {
+    SourceRows chunk = read_chunk();
+    // As in an ingest, the columns of a file without rows do not count: a writer had no values to infer their types.
+    if (!writer_) id_type_ = reader->get_id_type();
+    if (!chunk.file_row_indexes.empty()) {
+      open_writer();
+      check_same_columns(*reader, path);
+    }
+    while (!chunk.file_row_indexes.empty()) {
       if (stop_token.stop_requested()) throw Error(ErrorCode::kCancelled, "the prediction was interrupted");
       const SourceRows current_chunk = std::exchange(chunk, {});
       run_parallel(2, [&](std::size_t task_index) {
@@ -73,13 +72,21 @@ class FileLabeler {
     if (skipped_row_count_ > 0)
       fmt::print(stderr, "warning: skipped {} invalid rows, such as {}\n", skipped_row_count_,
                  skipped_row_description_);
-    if (writer_) writer_->commit();
+    open_writer().commit();
     return {{"row_count", row_count_}, {"skipped_row_count", skipped_row_count_}, {"cost", cost_}};
   }
 
  private:
+  AssignmentWriter& open_writer() {
+    if (writer_) return *writer_;
+    return writer_.emplace(output_path_, id_type_, ParquetMetadata{{"source_job_id", predictor_.get_model().job_id}});
+  }
+
   // A model without names takes the columns by position.
   void check_same_columns(const RowReader& reader, const std::filesystem::path& path) {
+    check_argument(reader.get_id_type() == id_type_,
+                   "cannot label {}: --id-column={:?} has integers in some files and strings in others", path.string(),
+                   reader_options_.id_column);
     const std::string mismatch = describe_tensor_mismatch(reader.get_tensor_layout(), tensor_layout_);
     check_argument(mismatch.empty(), "cannot label {}: {} as in an earlier file; transpose them", path.string(),
                    mismatch);

@@ -1,5 +1,6 @@
 // The command profile, which writes an assign job's segment profile as Parquet (docs/analytics.md).
 #include <algorithm>
+#include <boost/algorithm/string/case_conv.hpp>
 #include <cmath>
 #include <memory>
 #include <numeric>
@@ -82,12 +83,16 @@ std::vector<TableColumn> make_segment_columns(const Json& profile, Float64Matrix
     columns.emplace_back("moved_out_count", std::move(moved_out_counts));
   }
   const Json& feature_names = profile.at("feature_names");
+  // SQL engines compare names without their case.
   std::set<std::string> names;
-  for (const TableColumn& column : columns) names.insert(column.name);
+  const auto claim_name = [&](std::string& name, std::string_view prefix) {
+    while (!names.insert(boost::algorithm::to_lower_copy(name)).second) name.insert(0, prefix);
+  };
+  for (TableColumn& column : columns) claim_name(column.name, "_");
   for (std::size_t feature = 0; feature < centers.dimension; ++feature) {
     std::string name =
         feature_names.empty() ? fmt::format("feature_{}", feature) : feature_names.at(feature).get<std::string>();
-    while (!names.insert(name).second) name.insert(0, "feature_");
+    claim_name(name, "feature_");
     Numbers values(centers.row_count);
     for (std::size_t row = 0; row < values.size(); ++row) values[row] = centers.get_row(row)[feature];
     columns.emplace_back(std::move(name), std::move(values));

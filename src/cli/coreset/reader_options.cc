@@ -8,13 +8,38 @@
 
 #include "base/error.h"
 #include "base/guarded.h"
+#include "rpc/node_name.h"
 
 namespace coreset {
+namespace {
+
+// A comma after a backslash belongs to a name.
+std::vector<std::string> split_column_list(std::string_view list) {
+  std::vector<std::string> names(1);
+  for (const char character : list) {
+    if (character != ',') {
+      names.back() += character;
+    } else if (names.back().ends_with('\\')) {
+      names.back().back() = character;
+    } else {
+      names.emplace_back();
+    }
+  }
+  if (names.size() > 1) std::erase(names, "");
+  return names;
+}
+
+}  // namespace
 
 void add_reader_options(CLI::App& command, ReaderOptions& options) {
   const std::string group = "Input files";
   const auto add_column_list = [&](const char* name, std::vector<std::string>& columns, const char* description) {
-    command.add_option(name, columns, description)->delimiter(',')->allow_extra_args(false)->group(group);
+    const auto store_columns = [&columns](const std::vector<std::string>& lists) {
+      for (const std::string& list : lists) columns.append_range(split_column_list(list));
+    };
+    command.add_option_function<std::vector<std::string>>(name, store_columns, description)
+        ->allow_extra_args(false)
+        ->group(group);
   };
   add_column_list("--feature-columns", options.feature_columns,
                   "Tables: one list column, comma-separated numeric columns, or * for all");
@@ -36,7 +61,10 @@ void add_reader_options(CLI::App& command, ReaderOptions& options) {
   command.add_flag("--decimal-point", options.has_decimal_point, "CSV: 6.031 is a fraction, not six thousand")
       ->excludes("--decimal-comma")
       ->group(group);
-  command.add_flag("--allow-multiline-fields")->group("");  // Hidden, since it is the default.
+  command
+      .add_flag("--allow-multiline-fields", options.allow_multiline_fields,
+                "CSV: a quoted field is one value even if each of its lines is a complete row")
+      ->group(group);
   command
       .add_flag_function(
           "--header,!--no-header", [&options](std::int64_t count) { options.has_header = count > 0; },
@@ -54,7 +82,8 @@ void add_reader_options(CLI::App& command, ReaderOptions& options) {
 
 std::string describe_features(const std::vector<std::string>& names) {
   constexpr std::size_t kMaxNameCount = 100;
-  return fmt::format("feature columns  {}{}\n", fmt::join(names | std::views::take(kMaxNameCount), ", "),
+  return fmt::format("feature columns  {}{}\n",
+                     fmt::join(names | std::views::take(kMaxNameCount) | std::views::transform(escape_name), ", "),
                      names.size() > kMaxNameCount ? fmt::format(" and {} more", names.size() - kMaxNameCount) : "");
 }
 

@@ -26,6 +26,7 @@ ReaderOptions decode_reader_options(const proto::OperationParameters& parameters
       .has_decimal_comma = parameters.decimal_comma(),
       .has_decimal_point = parameters.decimal_point(),
       .has_header = parameters.has_header() ? std::optional(parameters.header()) : std::nullopt,
+      .allow_multiline_fields = parameters.allow_multiline_fields(),
       .skip_invalid_rows = parameters.skip_invalid_rows(),
       .allow_precision_loss = parameters.allow_precision_loss(),
       .table_columns = {std::from_range, parameters.table_columns() | std::views::transform(decode_column_mapping)}};

@@ -19,6 +19,7 @@
 #include "cli/coresetd/node_catalog.h"
 #include "cli/coresetd/reader_module.h"
 #include "cli/exit_process.h"
+#include "cli/literal_arguments.h"
 #include "coordinator/coordinator.h"
 #include "relay/log_file.h"
 #include "relay/relay_service.h"
@@ -203,7 +204,11 @@ int main(int argument_count, char** arguments) {
     add_role_command(app, NodeRole::kSite, "Serve the rows of one storage node", options);
     add_role_command(app, NodeRole::kRelay, "Serve one region to the coordinators", options);
     add_role_command(app, NodeRole::kCoordinator, "Run jobs and serve the API", options);
-    CLI11_PARSE(app, argument_count, arguments);
+    try {
+      coreset::parse_literal_arguments(app, argument_count, arguments);
+    } catch (const CLI::ParseError& error) {
+      return app.exit(error);
+    }
     coreset::withhold_input_text();
     coreset::run_node(options);
     coreset::exit_process(0);

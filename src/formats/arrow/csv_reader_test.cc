@@ -88,7 +88,9 @@ TEST_F(CsvReaderTest, DatesAndCountingNumbersAboveOtherRowsNeedAnOption) {
 }
 
 TEST_F(CsvReaderTest, FormattedNumbersAreRefusedAndNeverSkipped) {
-  for (const char* field : {"1,250.5", "2,5", "1.250,5", "1 250", "(4.75)", "4.75-", "\u22124.75", "12%", "$3"}) {
+  for (const char* field :
+       {"1,250.5", "2,5", "1.250,5", "1 250", "(4.75)", "4.75-", "\u22124.75", "12%", "$3", "1\u2019250.5",
+        "1\u2009250", "1\222250", "1_250", "\u20134.75", "\u00a53", "1.2k", "<0.01"}) {
     for (const char* first_line : {"", "1;2\n"}) {
       EXPECT_THAT(
           get_refusal(fmt::format("a;b\n{}3;{}\n", first_line, field), {.delimiter = ';', .skip_invalid_rows = true}),
@@ -96,6 +98,27 @@ TEST_F(CsvReaderTest, FormattedNumbersAreRefusedAndNeverSkipped) {
           << field;
     }
   }
+}
+
+TEST_F(CsvReaderTest, UnquotedThousandsCommasAreRefusedAndNeverSkipped) {
+  const ReaderOptions options{.skip_invalid_rows = true};
+  for (const char* line : {"1,250.5,2", "-12,250,000,2", "1,250,2,500.5"})
+    EXPECT_THAT(get_refusal(fmt::format("a,b\n950.5,1\n{}\n", line), options), HasSubstr("separate thousands")) << line;
+  EXPECT_EQ(read_text("a,b\n950.5,1\n1.5,250,2\nn/a,1\n#DIV/0!,1\n3,4\n", options).skipped_row_count, 3);
+}
+
+TEST_F(CsvReaderTest, NumbersThatOnlyTheFirstLineQuotesAreNames) {
+  EXPECT_THAT(read_text("\"700.5\",\"400\"\n1.5,2\n").values, ElementsAre(1.5, 2));
+  EXPECT_THAT(read_text("\"\",\"7\",\"4\"\n\"1\",1.5,2\n").values, ElementsAre(1.5, 2));
+  EXPECT_THAT(read_text("\"7\",\"4\"\n\"1.5\",\"2\"\n").values, ElementsAre(7, 4, 1.5, 2));
+}
+
+TEST_F(CsvReaderTest, StrayQuotesNeverMergeCompleteRows) {
+  const ReaderOptions options{.id_column = "note", .skip_invalid_rows = true};
+  EXPECT_THAT(get_refusal("note,a\n\"big,1\nx,2\n32\",3\n", options), HasSubstr("joins lines 2 to 4"));
+  EXPECT_THAT(get_refusal("a,b,note\r\n1,2,\"\r\n3,4,\"\r\n", options), HasSubstr("joins lines 2 to 3"));
+  EXPECT_THAT(read_text("a,b,note\n1,2,\"sizes\n40,42,large\nin stock\"\n", options).values, ElementsAre(1, 2));
+  EXPECT_THAT(read_text("a,b,note\n1,2,\"Main Street\nfloor 2, left, rear\"\n", options).values, ElementsAre(1, 2));
 }
 
 TEST_F(CsvReaderTest, LastLineOfSumsIsRefused) {

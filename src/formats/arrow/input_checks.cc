@@ -56,25 +56,33 @@ std::set<fs::path> read_summary(const fs::path& directory) {
   return files;
 }
 
+[[noreturn]] void refuse_summary(const fs::path& root, std::string_view difference, const fs::path& path) {
+  throw Error(ErrorCode::kInvalidArgument,
+              "cannot read directory={}: its _metadata {} path={}, so the files are not those of one complete write; "
+              "write the directory again, or remove _metadata if that is stale",
+              root.string(), difference, path.string());
+}
+
+void check_files_are_listed(const fs::path& root, const std::set<fs::path>& listed_files,
+                            std::span<const fs::path> files) {
+  for (const fs::path& path : files) {
+    // A summary lists row groups, so it omits a file without rows.
+    const auto footer = listed_files.contains(path) ? nullptr : read_footer(path);
+    if (footer && footer->num_rows() > 0) refuse_summary(root, "does not list", path);
+  }
+}
+
 // Compares `directory` with `listed_files`, the summary of `root`, unless that lists no file in it. Both are canonical.
 void check_summary(const fs::path& root, const std::set<fs::path>& listed_files, const fs::path& directory) {
-  const auto check_agreement = [&](bool agrees, std::string_view difference, const fs::path& path) {
-    check_argument(agrees,
-                   "cannot read directory={}: its _metadata {} path={}, so the files are not those of one complete "
-                   "write; write the directory again, or remove _metadata if that is stale",
-                   root.string(), difference, path.string());
-  };
   auto expected_files = std::ranges::subrange(listed_files.lower_bound(directory), listed_files.end()) |
                         std::views::take_while([&](const fs::path& path) {
                           return std::ranges::mismatch(directory, path).in1 == directory.end();
                         });
   if (expected_files.begin() == expected_files.end()) return;
-  for (const fs::path& path : expected_files) check_agreement(is_input_present(path), "lists the missing", path);
-  for (const fs::path& path : list_input_files({&directory, 1})) {
-    // A summary lists row groups, so it omits a file without rows.
-    const auto footer = listed_files.contains(path) ? nullptr : read_footer(path);
-    check_agreement(!footer || footer->num_rows() == 0, "does not list", path);
+  for (const fs::path& path : expected_files) {
+    if (!is_input_present(path)) refuse_summary(root, "lists the missing", path);
   }
+  check_files_are_listed(root, listed_files, list_input_files({&directory, 1}));
 }
 
 constexpr std::uint64_t kBlockSizeBytes = 1 << 16;
@@ -131,14 +139,32 @@ RowPredicate make_row_predicate(ReaderOptions options) {
 
 void check_parquet_summaries(std::span<const fs::path> paths) {
   std::map<fs::path, std::set<fs::path>> summaries;
-  for (const fs::path& path : paths) {
-    if (!is_input_directory(path)) continue;
-    const fs::path directory = get_canonical_input(path);
-    for (fs::path root = directory; root != get_parent_input(root);) {
+  const auto visit_summaries_above = [&](fs::path root, const auto& visitor) {
+    while (root != get_parent_input(root)) {
       root = get_parent_input(root);
       if (!summaries.contains(root)) summaries[root] = read_summary(root);
-      check_summary(root, summaries[root], directory);
+      visitor(root, summaries[root]);
     }
+  };
+  std::map<fs::path, std::vector<fs::path>> named_files;  // By directory.
+  for (const fs::path& path : paths) {
+    if (is_input_directory(path)) {
+      const fs::path directory = get_canonical_input(path);
+      visit_summaries_above(directory, [&](const fs::path& root, const std::set<fs::path>& listed_files) {
+        check_summary(root, listed_files, directory);
+      });
+    } else if (const fs::path parent = make_absolute_location(path).parent_path(); is_input_directory(parent)) {
+      const fs::path directory = get_canonical_input(parent);
+      named_files[directory].push_back(directory / path.filename());
+    }
+  }
+  // Named files may be only some of a write, or only those of another. A shell's pattern names those of both.
+  for (const std::vector<fs::path>& files : named_files | std::views::values) {
+    if (files.size() == 1) continue;
+    visit_summaries_above(files.front(), [&](const fs::path& root, const std::set<fs::path>& listed_files) {
+      if (std::ranges::any_of(files, [&](const fs::path& path) { return listed_files.contains(path); }))
+        check_files_are_listed(root, listed_files, files);
+    });
   }
   std::set<fs::path> visited_paths;
   for (std::vector pending(std::from_range, paths); !pending.empty();) {

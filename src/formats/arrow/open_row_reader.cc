@@ -37,7 +37,8 @@ ByteSource open_text(const std::filesystem::path& path, bool is_gzip) {
 
 std::unique_ptr<RowReader> open_row_reader(const std::filesystem::path& path, const ReaderOptions& options) {
   if (path == kStandardInputPath) return open_ipc_reader(path, options);
-  const std::string name = boost::algorithm::to_lower_copy(path.filename().string());
+  const std::string name =
+      boost::algorithm::to_lower_copy((options.link_path.empty() ? path : options.link_path).filename().string());
   if (!options.table_columns.empty() || name.ends_with(".parquet") || name.ends_with(".pq"))
     return open_parquet_reader(path, options);
   if (name.ends_with(".arrow") || name.ends_with(".arrows") || name.ends_with(".feather"))

@@ -12,6 +12,7 @@
 #include <nlohmann/json.hpp>
 #include <ranges>
 
+#include "formats/table/csv_layout.h"
 #include "formats/validating_reader.h"
 
 namespace coreset {
@@ -133,6 +134,15 @@ std::string format_decimal(const Decimal& decimal) {
   return fmt::format("{}{}{:0>{}}", decimal.unscaled_value < 0 ? "-" : "", digits, "", std::max(0, -decimal.scale));
 }
 
+long double convert_decimal(const Decimal& decimal) {
+  // If float64 holds both operands, their quotient is the nearest float64.
+  constexpr int kMaxExactPowerOfTen = 22;
+  if (decimal.scale >= 0 && decimal.scale <= kMaxExactPowerOfTen && abs(decimal.unscaled_value) < (1ULL << 53U))
+    return decimal.unscaled_value.convert_to<double>() / std::pow(10.0, decimal.scale);
+  const std::string digits = format_decimal(decimal);
+  return restore_integer_digits(digits, parse_number(digits).value_or(NAN));
+}
+
 }  // namespace
 
 std::vector<ColumnDescription> describe_arrow_columns(const ArrowSchema& schema) {
@@ -221,13 +231,14 @@ bool ArrowColumn::is_null(std::size_t index) const {
   return field_->dictionary != nullptr && get_dictionary_entry(index).is_null(0);
 }
 
-double ArrowColumn::get_number(std::size_t index) const {
-  if (field_->dictionary != nullptr) return get_dictionary_entry(index).get_number(0);
-  double number = 0;
-  if (visit_primitive_values([&](const auto* values) { number = static_cast<double>(values[index]); }))
+long double ArrowColumn::get_exact_number(std::size_t index) const {
+  if (field_->dictionary != nullptr) return get_dictionary_entry(index).get_exact_number(0);
+  long double number = 0;
+  if (visit_primitive_values([&](const auto* values) { number = static_cast<long double>(values[index]); }))
     return is_bool8_ && number != 0 ? 1 : number;
   if (field_->format[0] == 'b') return get_bit(1, index) ? 1 : 0;
   const Decimal decimal = read_decimal(field_->format, get_buffer<std::uint8_t>(1), offset_ + index);
+  if (!rounds_decimals_twice_) return convert_decimal(decimal);
   return static_cast<double>(decimal.unscaled_value.convert_to<long double>() / std::pow(10.0L, decimal.scale));
 }
 
@@ -259,7 +270,7 @@ std::pair<ArrowColumn, std::size_t> ArrowColumn::get_list(std::size_t index) con
     first_index = get_offset(1, index, is_large);
     length = format[1] == 'v' ? get_offset(2, index, is_large) : get_offset(1, index + 1, is_large) - first_index;
   }
-  return {{*field_->children[0], *array_->children[0], first_index}, length};
+  return {{*field_->children[0], *array_->children[0], first_index, rounds_decimals_twice_}, length};
 }
 
 bool ArrowColumn::get_bit(std::size_t buffer_index, std::size_t index) const {
@@ -275,10 +286,11 @@ ArrowColumn ArrowColumn::get_dictionary_entry(std::size_t index) const {
   std::size_t entry_index = 0;
   static_cast<void>(
       visit_primitive_values([&](const auto* values) { entry_index = static_cast<std::size_t>(+values[index]); }));
-  return {*field_->dictionary, *array_->dictionary, entry_index};
+  return {*field_->dictionary, *array_->dictionary, entry_index, rounds_decimals_twice_};
 }
 
 std::string_view ArrowColumn::get_string(std::size_t index) const {
+  if (field_->dictionary != nullptr) return get_dictionary_entry(index).get_string(0);
   if (field_->format[0] != 'v') {
     const bool is_large = field_->format[0] == 'U';
     return {get_buffer<char>(2) + get_offset(1, index, is_large),

@@ -49,12 +49,13 @@ IdType find_arrow_id_type(const ArrowSchema& field);
 // A view of a valid array. Its methods apply to the types that the functions above accept.
 class ArrowColumn {
  public:
-  // Skips the first `offset` values of `array`.
-  ArrowColumn(const ArrowSchema& field, const ArrowArray& array, std::size_t offset)
+  // Skips the first `offset` values of `array`. See ReaderOptions::rounds_decimals_twice.
+  ArrowColumn(const ArrowSchema& field, const ArrowArray& array, std::size_t offset, bool rounds_decimals_twice)
       : field_(&field),
         array_(&array),
         offset_(offset + static_cast<std::size_t>(array.offset)),
-        is_bool8_(field.format[0] == 'c' && is_arrow_bool8(field)) {}
+        is_bool8_(field.format[0] == 'c' && is_arrow_bool8(field)),
+        rounds_decimals_twice_(rounds_decimals_twice) {}
 
   [[nodiscard]] bool may_have_nulls() const { return array_->null_count != 0 || field_->dictionary != nullptr; }
   [[nodiscard]] bool is_null(std::size_t index) const;
@@ -65,11 +66,11 @@ class ArrowColumn {
   void visit_numbers(std::size_t first_index, std::size_t count, const Visitor& visitor) const {
     const auto visit_range = [&](const auto* values) { visitor(std::span(values + first_index, count)); };
     if (field_->dictionary == nullptr && !is_bool8_ && visit_primitive_values(visit_range)) return;
-    std::vector<double> values(count);
+    std::vector<long double> values(count);
     for (std::size_t index = 0; index < count; ++index) {
-      if (!is_null(first_index + index)) values[index] = get_number(first_index + index);
+      if (!is_null(first_index + index)) values[index] = get_exact_number(first_index + index);
     }
-    visitor(std::span<const double>(values));
+    visitor(std::span<const long double>(values));
   }
 
   // Returns null unless the column holds plain float32 values.
@@ -78,13 +79,14 @@ class ArrowColumn {
   }
 
   // These require that the value is not null.
-  [[nodiscard]] double get_number(std::size_t index) const;
+  [[nodiscard]] double get_number(std::size_t index) const { return static_cast<double>(get_exact_number(index)); }
+  [[nodiscard]] std::string_view get_string(std::size_t index) const;
   void format_id(std::size_t index, std::string& output) const;
   // Returns the elements of one list, and their count.
   [[nodiscard]] std::pair<ArrowColumn, std::size_t> get_list(std::size_t index) const;
 
   [[nodiscard]] ArrowColumn get_struct_member(std::size_t member_index) const {
-    return {*field_->children[member_index], *array_->children[member_index], offset_};
+    return {*field_->children[member_index], *array_->children[member_index], offset_, rounds_decimals_twice_};
   }
 
  private:
@@ -106,17 +108,19 @@ class ArrowColumn {
            visit_if('S', std::uint16_t{}) || visit_if('C', std::uint8_t{});
   }
 
+  // Holds 64-bit integers exactly. A decimal gives the same value as its digits in CSV.
+  [[nodiscard]] long double get_exact_number(std::size_t index) const;
   [[nodiscard]] bool get_bit(std::size_t buffer_index, std::size_t index) const;
   // Reads a buffer of 32-bit or 64-bit offsets or sizes.
   [[nodiscard]] std::size_t get_offset(std::size_t buffer_index, std::size_t index, bool is_large) const;
   // Returns a column whose first value is the dictionary's entry for `index`.
   [[nodiscard]] ArrowColumn get_dictionary_entry(std::size_t index) const;
-  [[nodiscard]] std::string_view get_string(std::size_t index) const;
 
   const ArrowSchema* field_;
   const ArrowArray* array_;
   std::size_t offset_;
   bool is_bool8_;
+  bool rounds_decimals_twice_;
 };
 
 }  // namespace coreset

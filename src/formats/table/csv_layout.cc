@@ -179,21 +179,34 @@ std::optional<double> parse_decimal_comma_number(std::string_view field) {
   return parse_number(text);
 }
 
+long double restore_integer_digits(std::string_view field, double value) {
+  if (std::abs(value) < 0x1p53) return value;
+  const std::string_view digits = field.substr(field.starts_with('-') || field.starts_with('+') ? 1 : 0);
+  std::uint64_t magnitude = 0;
+  if (std::from_chars(digits.begin(), digits.end(), magnitude) != std::from_chars_result{digits.end(), std::errc{}})
+    return value;
+  return std::copysign(static_cast<long double>(magnitude), value);
+}
+
 bool is_formatted_number(std::string_view field) {
-  // The last three are the minus sign, the no-break space and the narrow no-break space.
-  constexpr std::array kSymbols = {",", ".", "'", " ", "(", ")", "%", "$", "€", "£", "\u2212", "\u00a0", "\u202f"};
   // Dates, versions and IP addresses have several points too, but not before groups of three digits.
   const std::size_t first_point = field.find('.');
   if (first_point != field.rfind('.') && field.find('.', first_point + 1) != first_point + 4) return false;
-  std::string digits(field.substr(0, field.size() - (field.ends_with('-') ? 1 : 0)));
-  for (const char* symbol : kSymbols) boost::algorithm::erase_all(digits, symbol);
+  std::string digits(field);
+  // Locales have many separators, signs and currency symbols outside ASCII, in UTF-8 and in other encodings.
+  std::erase_if(digits, [](unsigned char byte) {
+    return byte >= 0x80 || std::string_view(",.'`_ ()%$<>").contains(static_cast<char>(byte));
+  });
+  // A trailing sign, or a unit of thousands, millions or billions.
+  if (!digits.empty() && std::string_view("-kKMB").contains(digits.back())) digits.pop_back();
   const std::optional<double> value = parse_number(digits);
   return value && std::isfinite(*value);
 }
 
-CsvLayout infer_csv_layout(const std::vector<Row>& rows, const ReaderOptions& options,
+CsvLayout infer_csv_layout(const std::vector<Row>& rows, bool has_quoted_names, const ReaderOptions& options,
                            const std::filesystem::path& path) {
-  const std::optional<bool> has_header = options.has_header ? options.has_header : detect_header(rows, options);
+  const std::optional<bool> has_header =
+      options.has_header.or_else([&] { return has_quoted_names ? true : detect_header(rows, options); });
   if (!has_header) {
     throw Error(ErrorCode::kInvalidArgument,
                 "cannot read {}: line 1, which starts with {}, could be column names or data; pass --header or "

@@ -21,6 +21,9 @@ std::optional<double> parse_number(std::string_view field);
 // Like parse_number, for numbers such as 2,5.
 std::optional<double> parse_decimal_comma_number(std::string_view field);
 
+// Returns `value`, which was parsed from `field`, or the exact integer that it has rounded if that fits 64 bits.
+long double restore_integer_digits(std::string_view field, double value);
+
 // Whether a field that parse_number refuses is a number in a display format, such as 1,250.5, 2,5, (4.75) or 12%.
 bool is_formatted_number(std::string_view field);
 
@@ -33,8 +36,8 @@ struct CsvLayout {
 };
 
 // `rows` holds the trimmed fields of the first rows: at least one row, all of equal length. Throws kInvalidArgument if
-// the first row could be either a header or data.
-CsvLayout infer_csv_layout(const std::vector<std::vector<std::string_view>>& rows, const ReaderOptions& options,
-                           const std::filesystem::path& path);
+// the first row could be either a header or data. `has_quoted_names` shows that it is a header.
+CsvLayout infer_csv_layout(const std::vector<std::vector<std::string_view>>& rows, bool has_quoted_names,
+                           const ReaderOptions& options, const std::filesystem::path& path);
 
 }  // namespace coreset

@@ -1,6 +1,7 @@
 #include "formats/table/csv_reader.h"
 
-#include <charconv>
+#include <fmt/ranges.h>
+
 #include <cmath>
 #include <deque>
 #include <ranges>
@@ -25,6 +26,13 @@ auto get_fields(const CsvRecord& record) {
 
 bool is_digits(std::string_view text) { return text.find_first_not_of("0123456789") == std::string_view::npos; }
 
+// Whether the comma between two fields fits a number such as -1,250.5.
+bool is_thousands_separator(std::string_view left, std::string_view right) {
+  if (left.starts_with('-')) left.remove_prefix(1);
+  right = right.substr(0, right.find('.'));
+  return !left.empty() && left.size() <= 3 && is_digits(left) && right.size() == 3 && is_digits(right);
+}
+
 bool has_only_delimiters(const CsvRecord& record) {
   return record.fields.size() > 1 && std::ranges::all_of(get_fields(record), &std::string_view::empty);
 }
@@ -48,7 +56,7 @@ class CsvReader final : public TableReader {
     }
     check_first_line_is_no_title(sample.size());
     check_comma_is_delimiter();
-    layout_ = infer_csv_layout(sample, options, path);
+    layout_ = infer_csv_layout(sample, has_quoted_names(), options, path);
     next_line_number_ = unread_records_.front().line_number;
     if (layout_.has_header) {
       header_ = std::move(unread_records_.front());
@@ -57,6 +65,11 @@ class CsvReader final : public TableReader {
     }
     select_table_columns(layout_.columns, layout_.has_header);
     check_names_are_no_groups();
+    std::vector<bool> is_feature(layout_.columns.size());
+    for (const Feature& feature : get_file_features()) is_feature[feature.column_index] = true;
+    for (std::size_t index = 0; index < is_feature.size(); ++index) {
+      if (!is_feature[index]) add_label_column(index, layout_.columns[index]);
+    }
     if (!options.has_decimal_point) number_forms_.resize(field_count_);
   }
 
@@ -83,6 +96,53 @@ class CsvReader final : public TableReader {
           "not a title or a comment",
           record.line_number, record.fields.size(), field_count_);
     }
+  }
+
+  // R and Python's csv module can quote all text and no numbers, so numbers that only line 1 quotes are names.
+  [[nodiscard]] bool has_quoted_names() const {
+    const CsvRecord& first = unread_records_.front();
+    const std::string separator{'"', tokenizer_.get_delimiter(), '"'};
+    const auto is_number = [](std::string_view field) { return parse_number(field).has_value(); };
+    return unread_records_.size() > 1 && std::ranges::any_of(get_fields(first), is_number) &&
+           first.get_source() == fmt::format("\"{}\"", fmt::join(get_fields(first), separator)) &&
+           std::cmp_less(std::ranges::count(unread_records_[1].get_source(), '"'), 2 * field_count_);
+  }
+
+  // A writer that never quotes can emit two stray quotes that enclose rows. Text that has a row's shape in only one
+  // number is taken for a field.
+  void check_lines_are_no_rows(const CsvRecord& record) const {
+    std::size_t value_count = 0;
+    CsvRecord line_record;
+    for (std::string_view text = record.get_source(); !text.empty();) {
+      const std::string_view line = text.substr(0, text.find_first_of("\r\n"));
+      text.remove_prefix(std::min(text.size(), line.size() + 1));
+      if (line.empty()) continue;
+      split_csv_line(line, tokenizer_.get_delimiter(), line_record);
+      if (line_record.fields.size() != field_count_) return;
+      value_count += std::ranges::count_if(get_file_features(), [&](const Feature& feature) {
+        return parse_value(line_record.get_field(feature.column_index)).has_value();
+      });
+    }
+    if (value_count <= get_file_features().size() + 1) return;
+    refuse_file(
+        "a quoted field joins lines {} to {}, each of which is a complete row; remove or escape its quotes, or pass "
+        "--allow-multiline-fields if the lines are one row",
+        record.line_number, record.line_number + record.line_count - 1);
+  }
+
+  // Skipping the rows whose unquoted thousands separators act as delimiters would leave out exactly the large values.
+  void check_commas_separate_fields(std::size_t row) const {
+    const CsvRecord& record = rows_[row];
+    if (tokenizer_.get_delimiter() != ',' || record.fields.size() < field_count_) return;
+    std::size_t separator_count = 0;
+    for (const auto [left, right] : get_fields(record) | std::views::pairwise) {
+      if (is_thousands_separator(left, right)) ++separator_count;
+    }
+    if (separator_count != record.fields.size() - field_count_) return;
+    refuse_file(
+        "{} has {} fields, expected {}, so a comma may separate thousands; export it without number formatting, or "
+        "remove the line",
+        describe_row(row), record.fields.size(), field_count_);
   }
 
   void check_comma_is_delimiter() const {
@@ -150,6 +210,7 @@ class CsvReader final : public TableReader {
         record.line_number = next_line_number_;
       }
       next_line_number_ = record.line_number + record.line_count;
+      if (record.line_count > 1 && !get_options().allow_multiline_fields) check_lines_are_no_rows(record);
       if (!is_repeated_header(record)) return true;
     }
   }
@@ -174,10 +235,14 @@ class CsvReader final : public TableReader {
     return true;
   }
 
-  void check_last_row() const {
-    for (std::size_t index = 0; index < std::min(last_row_.fields.size(), layout_.columns.size()); ++index) {
-      check_is_no_total_label(last_row_.get_field(index),
-                              index == 0 || index == get_selection().id_index || layout_.columns[index].is_index);
+  void check_last_row() {
+    for (const auto& [index, labels] : get_label_columns()) check_is_no_total_row(labels);
+    // The label may also replace a number.
+    for (const Feature& feature : get_file_features()) {
+      if (feature.column_index >= last_row_.fields.size()) continue;
+      LabelColumn labels(/*is_row_name=*/false, /*needs_labels=*/false);
+      labels.add_label(last_row_.get_field(feature.column_index));
+      check_is_no_total_row(labels);
     }
   }
 
@@ -235,7 +300,10 @@ class CsvReader final : public TableReader {
 
   void decode_row(std::size_t row, RowBatch& batch) {
     const CsvRecord& record = rows_[row];
+    for (auto& [index, labels] : get_label_columns())
+      labels.add_label(index < record.fields.size() ? record.get_field(index) : "");
     if (record.fields.size() != field_count_) {
+      check_commas_separate_fields(row);
       return reject_row(
           row, fmt::format("it has {} fields, expected {} as in the first line", record.fields.size(), field_count_));
     }
@@ -265,13 +333,10 @@ class CsvReader final : public TableReader {
     if (!value) return reject_field(field, row, describe_column(feature.coordinate));
     record_number_form(feature.column_index, field);
     const std::size_t offset = row * get_dimension() + feature.coordinate;
-    // Above 2^53 a double would hide an integer's low digits from the rounding error.
-    std::int64_t integer = 0;
-    if (std::abs(*value) >= 0x1p53 &&
-        std::from_chars(field.begin(), field.end(), integer) == std::from_chars_result{field.end(), std::errc{}}) {
-      return store_values<std::int64_t>(batch, {&integer, 1}, offset);
-    }
-    store_values<double>(batch, {&*value, 1}, offset);
+    if (std::abs(*value) < 0x1p53) return store_values<double>(batch, {&*value, 1}, offset);
+    // A double would hide an integer's low digits from the rounding error.
+    const long double exact_value = restore_integer_digits(field, *value);
+    store_values<long double>(batch, {&exact_value, 1}, offset);
   }
 
   void reject_field(std::string_view field, std::size_t row, std::string_view column) {

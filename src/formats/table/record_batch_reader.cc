@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstring>
+#include <map>
 
 #include "base/file_descriptor.h"
 
@@ -129,10 +130,9 @@ std::vector<std::size_t> RecordBatchReader::select_fields(ArrowSchema& schema, b
     tensor_layout_ = describe_tensor_layout(*fields[field_indexes.front()]);
   }
   for (std::size_t index = 0; index < fields.size() && !has_vector_column() && !get_options().is_ingested; ++index) {
-    const bool is_id = index == get_selection().id_index;
-    if (!is_arrow_string(*fields[index]) || (index > 0 && !is_id && !columns[index].is_index)) continue;
-    last_labels_.emplace(index, "");
-    if (!is_id) field_indexes.push_back(index);
+    if (!is_arrow_string(*fields[index])) continue;
+    add_label_column(index, columns[index]);
+    if (index != get_selection().id_index) field_indexes.push_back(index);
   }
   std::ranges::sort(field_indexes);
   child_indexes_.resize(columns.size());
@@ -210,7 +210,7 @@ bool RecordBatchReader::append_records(std::uint64_t row_index) {
 
 ArrowColumn RecordBatchReader::get_column(const Records& records, std::size_t field_index, std::size_t offset) const {
   return {*schema_->children[field_index], *records.array.children[child_indexes_[field_index]],
-          static_cast<std::size_t>(records.array.offset) + offset};
+          static_cast<std::size_t>(records.array.offset) + offset, get_options().rounds_decimals_twice};
 }
 
 bool RecordBatchReader::decode_batch(RowBatch& batch) {
@@ -223,7 +223,7 @@ bool RecordBatchReader::decode_batch(RowBatch& batch) {
     if (!loaded_records_.empty()) {
       loaded_records_.pop_front();
     } else if (!append_records(row_index)) {
-      for (const auto& [index, label] : last_labels_) check_is_no_total_label(label, /*is_row_name=*/true);
+      for (const auto& [index, labels] : get_label_columns()) check_is_no_total_row(labels);
       return false;
     }
   }
@@ -242,9 +242,10 @@ bool RecordBatchReader::decode_batch(RowBatch& batch) {
   }
   if (const auto index = get_selection().id_index) decode_ids(get_column(records, *index, offset), batch);
   if (const auto index = get_selection().weight_index) decode_weights(get_column(records, *index, offset), batch);
-  for (auto& [index, label] : last_labels_) {
-    const ArrowColumn column = get_column(records, index, offset + row_count - 1);
-    column.is_null(0) ? label.clear() : column.format_id(0, label);
+  for (auto& [index, labels] : get_label_columns()) {
+    const ArrowColumn column = get_column(records, index, offset);
+    for (std::size_t row = 0; row < row_count; ++row)
+      labels.add_label(column.is_null(row) ? "" : column.get_string(row));
   }
   return true;
 }

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <deque>
-#include <map>
 #include <memory>
 
 #include "formats/table/arrow_column.h"
@@ -55,9 +54,8 @@ class RecordBatchReader : public TableReader {
   std::vector<std::size_t> child_indexes_;  // By field index: the index among the columns of a record batch.
   IdType id_type_ = IdType::kNone;
   std::string tensor_layout_;
-  std::vector<std::size_t> tensor_coordinates_;     // By stored index. Empty unless a tensor's dimensions are permuted.
-  std::map<std::size_t, std::string> last_labels_;  // Of the last decoded row, by the index of a text field.
-  std::deque<Records> loaded_records_;              // Consecutive. Only the constructor loads more than one.
+  std::vector<std::size_t> tensor_coordinates_;  // By stored index. Empty unless a tensor's dimensions are permuted.
+  std::deque<Records> loaded_records_;           // Consecutive. Only the constructor loads more than one.
 };
 
 // Moves from `stream`. `name` stands for it in error messages.

@@ -2,10 +2,9 @@
 
 #include <fmt/ranges.h>
 
-#include <array>
-#include <boost/algorithm/string/case_conv.hpp>
 #include <boost/nowide/utf/utf.hpp>
 #include <map>
+#include <nlohmann/json.hpp>
 #include <ranges>
 
 #include "base/input_text.h"
@@ -30,6 +29,28 @@ void append_directory_columns(const std::filesystem::path& path, std::vector<Col
   }
 }
 
+bool is_utf8(std::string_view text) {
+  namespace utf = boost::nowide::utf;
+  for (const char* position = text.begin(); position != text.end();) {
+    if (!utf::is_valid_codepoint(utf::utf_traits<char>::decode(position, text.end()))) return false;
+  }
+  return true;
+}
+
+// A model has its names from a JSON report, which replaces invalid UTF-8. Restores those that stand for one column.
+void restore_invalid_names(const std::vector<ColumnDescription>& columns, std::vector<std::string>& model_names) {
+  using nlohmann::json;
+  std::multimap<std::string, std::string> column_names;  // By their name in a report.
+  for (const ColumnDescription& column : columns) {
+    if (is_utf8(column.name)) continue;
+    column_names.emplace(json::parse(json(column.name).dump(-1, ' ', false, json::error_handler_t::replace)),
+                         column.name);
+  }
+  for (std::string& name : model_names) {
+    if (column_names.count(name) == 1) name = column_names.find(name)->second;
+  }
+}
+
 bool have_same_names(std::vector<std::string> left, std::vector<std::string> right) {
   std::ranges::sort(left);
   std::ranges::sort(right);
@@ -40,9 +61,10 @@ bool have_same_names(std::vector<std::string> left, std::vector<std::string> rig
 
 void TableReader::select_table_columns(std::vector<ColumnDescription> columns, bool has_names) {
   const std::size_t file_column_count = columns.size();
-  append_directory_columns(get_path(), columns);
   ReaderOptions options = get_options();
-  const std::vector<std::string>& model_names = options.default_feature_columns;
+  append_directory_columns(options.link_path.empty() ? get_path() : options.link_path, columns);
+  std::vector<std::string>& model_names = options.default_feature_columns;
+  restore_invalid_names(columns, model_names);
   const bool infers_features = options.feature_columns.empty() || std::ranges::contains(options.feature_columns, "*");
   if (has_names && infers_features && !model_names.empty()) options.feature_columns = model_names;
   selection_ = select_columns(columns, options, get_path());
@@ -103,24 +125,19 @@ void TableReader::begin_table_batch(RowBatch& batch, std::size_t row_count) {
 }
 
 void TableReader::check_id_encoding(std::size_t batch_row_index, std::string_view id) const {
-  namespace utf = boost::nowide::utf;
-  for (const char* position = id.begin(); position != id.end();) {
-    if (utf::is_valid_codepoint(utf::utf_traits<char>::decode(position, id.end()))) continue;
-    refuse_file("{}: id={} is not UTF-8; save the file in that encoding", describe_row(batch_row_index),
-                quote_input(id));
-  }
+  if (is_utf8(id)) return;
+  refuse_file("{}: id={} is not UTF-8; save the file in that encoding", describe_row(batch_row_index), quote_input(id));
 }
 
-void TableReader::check_is_no_total_label(std::string_view label, bool is_row_name) const {
-  constexpr std::array kLabels = {"total", "totals", "total:", "grand total", "sum"};
-  // In other columns these are ordinary values, such as a rating. pandas names its margins "All".
-  constexpr std::array kRowNames = {
-      "average", "avg",           "mean",          "median", "subtotal", "summe", "gesamt", "gesamtergebnis",
-      "somme",   "total général", "total general", "totale", "totaal",   "合计",  "总计",   "合計"};
-  const std::string text = boost::algorithm::to_lower_copy(std::string(label));
-  const bool is_summary_name = is_row_name && (label == "All" || std::ranges::contains(kRowNames, text));
-  if (!is_summary_name && !std::ranges::contains(kLabels, text)) return;
-  refuse_file("the last row has the label {:?}, so it may hold sums; remove it, or move it up if it is data", label);
+void TableReader::add_label_column(std::size_t index, const ColumnDescription& column) {
+  const bool is_id = index == selection_.id_index;
+  // A row without an ID is invalid anyway.
+  label_columns_.emplace_back(index, LabelColumn(index == 0 || is_id || column.is_index, index == 0 && !is_id));
+}
+
+void TableReader::check_is_no_total_row(const LabelColumn& column) const {
+  const std::string mark = column.describe_total_row();
+  if (!mark.empty()) refuse_file("the last row {}, so it may hold sums; remove it, or move it up if it is data", mark);
 }
 
 }  // namespace coreset

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "formats/table/column_selection.h"
+#include "formats/table/label_column.h"
 #include "formats/validating_reader.h"
 
 namespace coreset {
@@ -35,9 +36,10 @@ class TableReader : public ValidatingReader {
   void begin_table_batch(RowBatch& batch, std::size_t row_count);
   // Refuses the file unless `id` is UTF-8.
   void check_id_encoding(std::size_t batch_row_index, std::string_view id) const;
-  // Refuses a last row whose `label` marks it as column sums, which would get a center of their own. `is_row_name` is
-  // set for the first column, the ID and an index.
-  void check_is_no_total_label(std::string_view label, bool is_row_name) const;
+  // The subclass passes every row's value in such a column to its LabelColumn, and checks that after the last row.
+  void add_label_column(std::size_t index, const ColumnDescription& column);
+  [[nodiscard]] std::vector<std::pair<std::size_t, LabelColumn>>& get_label_columns() { return label_columns_; }
+  void check_is_no_total_row(const LabelColumn& column) const;
 
  private:
   // Puts the selected features in the order of the model, if it has their names.
@@ -48,6 +50,7 @@ class TableReader : public ValidatingReader {
   std::string vector_column_name_;
   std::vector<Feature> file_features_;
   std::vector<std::pair<std::size_t, double>> directory_features_;  // Coordinate and value.
+  std::vector<std::pair<std::size_t, LabelColumn>> label_columns_;  // With the index in the file.
 };
 
 }  // namespace coreset

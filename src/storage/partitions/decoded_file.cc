@@ -117,8 +117,11 @@ DecodedFileReader::DecodedFileReader(const StoreContext& context, const proto::P
     : file_system_(context.get_file_system()), file_(file), origin_(layout.origin()) {
   check_argument(context.options.open_row_reader != nullptr, "cannot read {}: the store has no RowReaderFactory",
                  file.path());
+  ReaderOptions options = decode_reader_options(layout.reader_options());
+  options.rounds_decimals_twice = !file.has_nearest_decimals();
+  options.link_path = file.link_path();
   try {
-    reader_ = context.options.open_row_reader(file.path(), decode_reader_options(layout.reader_options()));
+    reader_ = context.options.open_row_reader(file.path(), options);
   } catch (const Error& error) {
     report_failure(error);
   }

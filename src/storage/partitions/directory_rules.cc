@@ -24,9 +24,10 @@ std::string describe_directory_conflict(const StoreContext& context, const Parti
   if (input.directory.empty()) return {};
   const auto prefixes = list_path_prefixes(context, input.directory);
   std::set<std::string_view> input_paths;
-  for (const proto::Extent& extent : staged.layout().extents()) input_paths.insert(get_source_file(extent).path());
+  for (const proto::Extent& extent : staged.layout().extents())
+    input_paths.insert(get_source_name(get_source_file(extent)));
   const auto is_from_directory = [&](const proto::Extent& extent) {
-    const std::string_view path = get_source_file(extent).path();
+    const std::string_view path = get_source_name(get_source_file(extent));
     return extent.row_count() == 0 || input_paths.contains(path) ||
            std::ranges::any_of(prefixes, [&](const std::string& prefix) { return path.starts_with(prefix); });
   };
@@ -44,7 +45,7 @@ void check_directories_are_disjoint(const StoreContext& context, std::span<const
   std::multimap<std::string_view, std::string_view> names_by_path;
   for (const proto::PartitionEntry* entry : kept) {
     for (const proto::Extent& extent : entry->layout().extents()) {
-      if (extent.row_count() > 0) names_by_path.emplace(get_source_file(extent).path(), entry->name());
+      if (extent.row_count() > 0) names_by_path.emplace(get_source_name(get_source_file(extent)), entry->name());
     }
   }
   for (const PartitionInput* input : changed) {

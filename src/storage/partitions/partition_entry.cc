@@ -16,7 +16,7 @@ namespace {
 std::uint64_t compute_source_checksum(const proto::SourceFile& file) {
   if (file.change_time_ns() == 0 && !is_object_uri(file.path())) return 0;
   return compute_checksum(
-      fmt::format("{} {} {} {}", file.size_bytes(), file.inode(), file.change_time_ns(), file.path()));
+      fmt::format("{} {} {} {}", file.size_bytes(), file.inode(), file.change_time_ns(), get_source_name(file)));
 }
 
 }  // namespace
@@ -79,7 +79,7 @@ proto::CatalogPartition describe_partition(const proto::PartitionEntry& entry) {
     file.set_float32_set_checksum(extent.float32_set_checksum());
     const proto::SourceFile& source = get_source_file(extent);
     file.set_source_checksum(compute_source_checksum(source));
-    if (!source.path().empty()) file.set_path_checksum(compute_checksum(source.path()));
+    if (!source.path().empty()) file.set_path_checksum(compute_checksum(get_source_name(source)));
     if (entry.layout().id_type() != 0) {
       file.set_id_file_checksum(extent.content_checksum());
     } else {

@@ -9,8 +9,18 @@
 namespace coreset {
 namespace {
 
-auto list_directory_columns(const std::filesystem::path& path) {
-  return std::views::filter(path, [](const std::filesystem::path& name) { return name.native().contains('='); });
+bool is_directory_column(const std::filesystem::path& name) { return name.native().contains('='); }
+
+// Whether `resolved` has the KEY=VALUE directories of `given`, and also ends with those that a reader takes as columns.
+bool has_same_columns(const std::filesystem::path& resolved, const std::filesystem::path& given) {
+  if (!std::ranges::equal(std::views::filter(resolved, is_directory_column),
+                          std::views::filter(given, is_directory_column)))
+    return false;
+  for (auto left = resolved.parent_path(), right = given.parent_path(); is_directory_column(right.filename());
+       left = left.parent_path(), right = right.parent_path()) {
+    if (left.filename() != right.filename()) return false;
+  }
+  return true;
 }
 
 }  // namespace
@@ -20,13 +30,14 @@ std::filesystem::path resolve_source_path(FileSystem& file_system, const std::fi
 }
 
 proto::SourceFile describe_source_file(FileSystem& file_system, const std::filesystem::path& path) {
-  // A symbolic link may be redirected later. But readers take columns from key=value directories, so those must stay.
+  // A symbolic link may be redirected later.
   const std::filesystem::path resolved = resolve_source_path(file_system, path);
   const std::filesystem::path given = make_absolute_location(path);
-  const bool has_same_columns = std::ranges::equal(list_directory_columns(resolved), list_directory_columns(given));
   const FileStatus status = read_source_status(file_system, resolved);
   proto::SourceFile file;
-  file.set_path(has_same_columns && resolved.extension() == given.extension() ? resolved.native() : given.native());
+  file.set_path(resolved.native());
+  if (!has_same_columns(resolved, given) || resolved.extension() != given.extension())
+    file.set_link_path(given.native());
   file.set_size_bytes(status.size_bytes);
   file.set_inode(status.inode);
   file.set_change_time_ns(status.change_time_ns);

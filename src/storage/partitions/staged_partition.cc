@@ -154,6 +154,7 @@ class PartitionWriter {
       file.set_value_type(static_cast<std::uint32_t>(flat_layout->value_type));
     } else if (group_sizes) {
       for (std::uint64_t end = 0; const std::uint64_t size : *group_sizes) file.add_row_group_ends(end += size);
+      file.set_has_nearest_decimals(true);
     }
     if (options_.should_register && !is_stream && (flat_layout || group_sizes)) *extent.mutable_registered() = file;
 

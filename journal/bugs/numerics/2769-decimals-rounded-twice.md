@@ -1,0 +1,13 @@
+# Decimals and their digits in CSV had two digests
+
+**Found by.** an independent test of the clients
+
+**Symptom.** A replica from the other format was refused. A decimal(38,0) column above 2⁵³ lost its low digits without a recorded error, and so did CSV integers from 2⁶³ on.
+
+**Cause.** A decimal was divided in long double and then rounded to float64.
+
+**Fix.** It becomes the nearest float64, or the exact integer if that fits 64 bits, by the rule for CSV. Registered files are decoded again by every job and verified, so those without `SourceFile.has_nearest_decimals` keep the former arithmetic.
+
+**Test.** `test_decimal_exports.py`.
+
+**Cost.** A partition with such values has a new digest when it is ingested again, so it must be ingested again at every manual replica.
