@@ -3,7 +3,7 @@
 #include <cstdint>
 #include <functional>
 
-#include "catalog/log/log_payload.h"
+#include "catalog/log_payload.h"
 #include "proto/job.pb.h"
 
 namespace coreset {

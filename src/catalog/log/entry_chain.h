@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "catalog/log/log_payload.h"
+#include "catalog/log_payload.h"
 #include "proto/catalog_log.pb.h"
 
 namespace coreset {

@@ -3,7 +3,7 @@
 #include <string>
 #include <vector>
 
-#include "catalog/log/shared_bytes.h"
+#include "base/shared_bytes.h"
 #include "proto/catalog_log.pb.h"
 
 namespace coreset {

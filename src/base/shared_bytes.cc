@@ -1,4 +1,4 @@
-#include "catalog/log/shared_bytes.h"
+#include "base/shared_bytes.h"
 
 #include <boost/flyweight.hpp>
 
