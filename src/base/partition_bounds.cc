@@ -2,16 +2,14 @@
 #include <algorithm>
 #include <cctype>
 #include <cstddef>
-#include <map>
 #include <optional>
 #include <ranges>
-#include <set>
 #include <string>
 #include <vector>
 
 #include "base/error.h"
-#include "base/partition_dates.h"
 #include "base/partition_digest.h"
+#include "base/partition_fields.h"
 #include "base/partition_order.h"
 #include "base/partition_tokens.h"
 
@@ -202,64 +200,29 @@ std::optional<std::string_view> find_hexadecimal_prefix(Names names) {
   return prefix;
 }
 
-using NormalizedDates = std::map<std::string_view, NormalizedDate>;
-
-// Returns the valid dates among `names` for each order of day and month that explains the most names. Dates are taken
-// for chance, as among serial numbers, if as many other names of their sizes are none.
-std::map<DateFieldOrder, NormalizedDates> find_date_readings(Names names) {
-  std::map<DateFieldOrder, NormalizedDates> readings;
-  std::size_t max_date_count = 0;
-  for (const DateFieldOrder order : {DateFieldOrder::kDayFirst, DateFieldOrder::kMonthFirst}) {
-    NormalizedDates dates;
-    std::set<std::size_t> sizes;
-    for (const std::string_view name : names) {
-      if (std::optional date = normalize_date(name, order); date && date->is_valid) {
-        dates.emplace(name, std::move(*date));
-        sizes.insert(name.size());
-      }
-    }
-    const auto is_counterexample = [&](std::string_view name) {
-      return sizes.contains(name.size()) && has_digit(name) && !dates.contains(name);
-    };
-    if (std::ssize(dates) <= std::ranges::count_if(names, is_counterexample)) continue;
-    max_date_count = std::max(max_date_count, dates.size());
-    readings.emplace(order, std::move(dates));
-  }
-  std::erase_if(readings, [&](const auto& reading) { return reading.second.size() < max_date_count; });
-  return readings;
-}
-
-void check_bound_has_year(const NormalizedDates& dates, DateFieldOrder order, std::string_view bound) {
-  const auto& [first_name, first_date] = *dates.begin();
-  const bool has_several_years = std::ranges::any_of(dates | std::views::values, [&](const NormalizedDate& date) {
-    return date.trailing_year != first_date.trailing_year;
-  });
-  if (!has_several_years || bound.empty() || !has_form_of(bound, first_name, true)) return;
-  const std::optional<NormalizedDate> date = normalize_date(bound, order);
-  const auto is_before_bound = [&](std::string_view name) { return std::is_lt(compare_with_bound(name, bound)); };
-  const auto before_count = std::ranges::count_if(dates | std::views::keys, is_before_bound);
-  check_argument((date && !date->trailing_year.empty()) || before_count == 0 || before_count == std::ssize(dates),
-                 "bound={:?} has no year, but the partitions' names, such as {:?}, have several; write the whole date",
-                 bound, first_name);
-}
-
 }  // namespace
 
-void check_range_is_unambiguous(Names all_names, std::string_view first, std::string_view last) {
+void check_range_is_unambiguous(Names all_names, std::string_view first, std::string_view last,
+                                const IngestIndexGetter& get_ingest_index) {
   if (first.empty() && last.empty()) return;
-  std::set<std::string_view> distinct_names;
+  std::vector<std::string_view> names;
   for (const std::string_view name : all_names) {
     if (!is_unnamed_partition(name) && get_parent_partition(name) != kNullPartitionName)
-      distinct_names.insert(get_parent_partition(name));
+      names.push_back(get_parent_partition(name));
   }
-  const std::vector names(std::from_range, distinct_names);
+  std::ranges::sort(names);
+  names.erase(std::ranges::unique(names).begin(), names.end());
   if (names.empty()) return;
+  const auto make_error = [&](std::string_view name, std::string_view cause) {
+    return Error(ErrorCode::kInvalidArgument,
+                 "cannot tell whether partition={} is within --first-partition {:?} and --last-partition {:?}: {}",
+                 name, first, last, cause);
+  };
   // Refuses the range if it selects other names under `compare`.
   const auto check_reading = [&](Names checked_names, const BoundComparison& compare, std::string_view cause) {
     for (const std::string_view name : checked_names) {
-      check_argument(is_partition_in_range(name, first, last) == is_in_range(name, first, last, compare),
-                     "cannot tell whether partition={} is within --first-partition {:?} and --last-partition {:?}: {}",
-                     name, first, last, cause);
+      if (is_partition_in_range(name, first, last) != is_in_range(name, first, last, compare))
+        throw make_error(name, cause);
     }
   };
 
@@ -273,17 +236,6 @@ void check_range_is_unambiguous(Names all_names, std::string_view first, std::st
                 [&](std::string_view name) { return starts_like(name, first) && starts_like(name, last); });
   check_reading(other_names, compare_dates_of_any_form,
                 "its date has another form than the bounds; ingest it under a name of their form, or drop it by name");
-  for (const auto& [order, dates] : find_date_readings(names)) {
-    for (const std::string_view bound : {first, last}) check_bound_has_year(dates, order, bound);
-    check_reading(
-        std::vector(std::from_range, dates | std::views::keys),
-        [&](std::string_view name, std::string_view bound) {
-          const std::optional<NormalizedDate> date = normalize_date(bound, order);
-          return date ? compare_with_bound(dates.at(name).name, date->name) : compare_with_bound(name, bound);
-        },
-        "the names could be dates that do not sort by time; ingest with --partition names such as 2030-01-04, or drop "
-        "partitions by name");
-  }
   if (hexadecimal_prefix) {
     const bool is_padded =
         std::ranges::all_of(names, [&](std::string_view name) { return name.size() == names.front().size(); });
@@ -314,6 +266,11 @@ void check_range_is_unambiguous(Names all_names, std::string_view first, std::st
         names,
         [](std::string_view name, std::string_view bound) { return compare_tokens({name, true}, {bound, true}, true); },
         kFractionCause);
+  }
+  if (const auto name = find_undecided_name(names, first, last, get_ingest_index)) {
+    throw make_error(*name,
+                     "the names could be dates that do not sort by time; ingest with --partition names such as "
+                     "2030-01-04, or drop partitions by name");
   }
 }
 

@@ -4,6 +4,7 @@
 
 #include <compare>
 #include <cstdint>
+#include <functional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -33,6 +34,9 @@ inline constexpr std::string_view kNullPartitionName = "__HIVE_DEFAULT_PARTITION
 // equivalent to "2024-01-05". A point is decimal, except in a date or a version. Null is last.
 [[nodiscard]] std::weak_ordering compare_partition_values(std::string_view left, std::string_view right);
 
+// Returns bytes that compare as compare_partition_values compares named partitions other than null.
+[[nodiscard]] std::string make_partition_sort_key(std::string_view name);
+
 // A total order: by value, and equivalent names by their bytes. Appends follow their parent.
 [[nodiscard]] bool is_partition_before(std::string_view left, std::string_view right);
 
@@ -40,8 +44,13 @@ inline constexpr std::string_view kNullPartitionName = "__HIVE_DEFAULT_PARTITION
 // "203002" is the start of that month beside a name such as "20300201".
 [[nodiscard]] bool is_partition_in_range(std::string_view name, std::string_view first, std::string_view last);
 
+// Returns the position in time of a name's first ingest. Names that one command added have the same one.
+using IngestIndexGetter = std::function<std::uint64_t(std::string_view name)>;
+
 // Throws kInvalidArgument, with the cause, if a bound has another form than `names`, or if those suggest another
-// reading of their digits that selects other names. Ignores unnamed partitions and null.
-void check_range_is_unambiguous(std::span<const std::string_view> names, std::string_view first, std::string_view last);
+// reading of their digits that selects other names, or allow another order of their fields that does. Ignores unnamed
+// partitions and null. `get_ingest_index` is empty if the order of the ingests is unknown.
+void check_range_is_unambiguous(std::span<const std::string_view> names, std::string_view first, std::string_view last,
+                                const IngestIndexGetter& get_ingest_index = {});
 
 }  // namespace coreset

@@ -2,7 +2,12 @@
 
 #include <gmock/gmock.h>
 
+#include <algorithm>
 #include <array>
+#include <chrono>
+#include <format>
+#include <ranges>
+#include <string>
 #include <string_view>
 #include <vector>
 
@@ -15,6 +20,12 @@ void expect_ascending(const std::vector<std::string_view>& names) {
   for (std::size_t left = 0; left < names.size(); ++left) {
     for (std::size_t right = 0; right < names.size(); ++right) {
       EXPECT_TRUE(compare_partition_values(names[left], names[right]) == (left <=> right))
+          << names[left] << " and " << names[right];
+      if (is_append_name(names[left]) || is_append_name(names[right]) || names[left] == kNullPartitionName ||
+          names[right] == kNullPartitionName) {
+        continue;
+      }
+      EXPECT_TRUE((make_partition_sort_key(names[left]) <=> make_partition_sort_key(names[right])) == (left <=> right))
           << names[left] << " and " << names[right];
     }
   }
@@ -96,10 +107,100 @@ TEST(PartitionOrderTest, RangeThatDiffersFromTheOrderOfTheNamesDatesIsRefused) {
                  {{"Q4-2029", "Q1-2030"}, {}, {"Q4-2029"}},
                  {{"112029", "122029", "012030"}, {}, {"122029"}},
                  {{"01-02-2030", "01-13-2030", "02-01-2030"}, {"01-02-2030", "02-01-2030", "02"}, {}},
-                 {{"shard1-2030-01-04", "shard2-2029-01-04"}, {"shard2-2029-01-04"}, {}},
+                 {{"shard1-2030-01-04", "shard2-2029-01-04"}, {}, {"shard2-2029-01-04"}},
+                 {{"eu-2030-01-31", "us-2030-01-01"}, {}, {"us-2030-01-01", "eu-2030-02"}},
                  {{"102030", "112029", "113000", "114000"}, {"112029"}, {}}},
                 "do not sort by time");
-  expect_bounds({{{"12-30-2029", "12-31-2029", "01-01-2030"}, {}, {"12-31", "12"}}}, "has no year");
+  expect_bounds({{{"12-30-2029", "12-31-2029", "01-01-2030"}, {}, {"12-31", "12"}}}, "do not sort by time");
+}
+
+struct WindowCounts {
+  int refused_count = 0;
+  int misordered_count = 0;
+};
+
+enum class IngestOrder : std::uint8_t { kNightly, kOneCommand, kNewestFirst };
+
+// Tries each name as the first bound of windows of days that cross the ends of months and of a year.
+WindowCounts check_windows(std::string_view format, IngestOrder ingest_order) {
+  using std::chrono::days;
+  WindowCounts counts;
+  for (const auto& [day_count, step] : {std::pair{2, 1}, {3, 1}, {28, 1}, {45, 1}, {9, 7}}) {
+    for (int start = 0; start < 100; start += day_count > 3 ? 11 : 1) {
+      std::vector<std::string> texts;
+      for (int index = 0; index < day_count; ++index) {
+        const std::chrono::sys_seconds time =
+            std::chrono::sys_days(std::chrono::year(2029) / 11 / 20) + days(start + index * step);
+        texts.push_back(std::vformat(format, std::make_format_args(time)));
+      }
+      const std::vector<std::string_view> names(std::from_range, texts);
+      const auto get_ingest_index = [&](std::string_view name) -> std::uint64_t {
+        const auto index = std::ranges::find(names, name) - names.begin();
+        return ingest_order == IngestOrder::kNightly      ? index
+               : ingest_order == IngestOrder::kOneCommand ? 0
+                                                          : day_count - index;
+      };
+      for (const auto& [bound_index, bound] : std::views::enumerate(names)) {
+        try {
+          check_range_is_unambiguous(names, bound, "", get_ingest_index);
+        } catch (const Error&) {
+          ++counts.refused_count;
+          continue;
+        }
+        for (const auto& [index, name] : std::views::enumerate(names)) {
+          if (is_partition_in_range(name, bound, "") != (index >= bound_index)) ++counts.misordered_count;
+        }
+      }
+    }
+  }
+  return counts;
+}
+
+TEST(PartitionOrderTest, AcceptedBoundSelectsTheLaterDaysInEveryDateFormat) {
+  for (const std::string_view format :
+       {"{:%d-%m-%y}", "{:%m-%d-%y}", "{:%d.%m.%Y}", "{:%m-%d-%Y}", "{:%d%m%y}", "{:%m%d%y}", "{:%d%m%Y}", "{:%m%d%Y}",
+        "{:%m%d%Y%H%M}", "{:%d%m%y_%H%M}", "{:%a-%d-%b-%Y}", "{:%a-%Y-%m-%d}", "{:%d%b%y}", "{:%b-%d}", "{:%Y-%b-%d}",
+        "{:%j-%Y}", "{:%j-%y}", "eu1_{:%d-%m-%y}", "{:%H-%d-%m-%Y}"}) {
+    for (const auto order : {IngestOrder::kNightly, IngestOrder::kOneCommand, IngestOrder::kNewestFirst}) {
+      EXPECT_EQ(check_windows(format, order).misordered_count, 0)
+          << format << " in ingest_order=" << static_cast<int>(order);
+    }
+  }
+}
+
+TEST(PartitionOrderTest, AcceptedBoundKeepsTheNewestNameWithoutAYear) {
+  for (const std::vector<std::string_view>& names :
+       {std::vector<std::string_view>{"51", "52", "1"}, {"12-30", "12-31", "01-01"}, {"3012", "3112", "0101"}}) {
+    const auto get_ingest_index = [&](std::string_view name) { return std::ranges::find(names, name) - names.begin(); };
+    EXPECT_THROW(check_range_is_unambiguous(names, names[1], "", get_ingest_index), Error) << names[1];
+  }
+}
+
+TEST(PartitionOrderTest, BackfillRefusesNoBoundOnCountersOrDatesThatStartWithAYear) {
+  for (const std::vector<std::string_view>& names : {std::vector<std::string_view>{"6", "7", "5"},
+                                                     {"2030-01-01", "2030-01-02", "2029-12-24"},
+                                                     {"v2.0", "v2.1", "v1.9"}}) {
+    const auto get_ingest_index = [&](std::string_view name) { return std::ranges::find(names, name) - names.begin(); };
+    EXPECT_NO_THROW(check_range_is_unambiguous(names, names[0], names[1], get_ingest_index)) << names[0];
+  }
+}
+
+TEST(PartitionOrderTest, BoundsWithOneLabelSelectOnlyItsDates) {
+  for (const std::string_view other : {"eu2-2029-12-31", "us-2030-01-05"}) {
+    const std::vector<std::string_view> names = {"eu1-2030-01-04", "eu1-2030-01-05", other};
+    EXPECT_NO_THROW(check_range_is_unambiguous(names, names[0], names[1]));
+    EXPECT_THROW(check_range_is_unambiguous(names, other, ""), Error);
+  }
+}
+
+TEST(PartitionOrderTest, BoundIsAcceptedInEveryDateFormatThatSortsByTime) {
+  for (const std::string_view format : {"{:%F}", "{:%Y%m%d}", "{:%FT%T}", "eu1_{:%F}", "{:%Y-%j}", "{:%y-%m-%d}",
+                                        "{:%y%m%d}", "{:%y%m%d%H}", "{:%y%j}"}) {
+    for (const auto order : {IngestOrder::kNightly, IngestOrder::kOneCommand}) {
+      EXPECT_EQ(check_windows(format, order).refused_count, 0)
+          << format << " in ingest_order=" << static_cast<int>(order);
+    }
+  }
 }
 
 TEST(PartitionOrderTest, StrayNameAdmitsNoBoundOfAnotherFormThanTheDates) {
@@ -126,8 +227,7 @@ TEST(PartitionOrderTest, BoundOfAnotherFormThanTheNamesIsRefused) {
 }
 
 TEST(PartitionOrderTest, RangeIsRefusedIfADateOfAnotherFormFallsOnTheWrongSide) {
-  expect_bounds({{{"2030-01-30", "2030-01-31", "20300201"}, {"20300201", "2030-01-31"}, {"20300131", "2030-02-02"}},
-                 {{"eu-2030-01-31", "us-2030-01-01"}, {"us-2030-01-01", "eu-2030-02"}, {}}},
+  expect_bounds({{{"2030-01-30", "2030-01-31", "20300201"}, {"20300201", "2030-01-31"}, {"20300131", "2030-02-02"}}},
                 "its date has another form");
 }
 
@@ -156,6 +256,7 @@ TEST(PartitionOrderTest, PaddingDoesNotChangeTheRangeButBreaksTies) {
   EXPECT_TRUE(is_partition_in_range("04", "4", "4.0"));
   EXPECT_TRUE(is_partition_before("04", "4"));
   EXPECT_FALSE(is_partition_before("4", "04"));
+  EXPECT_EQ(make_partition_sort_key("04"), make_partition_sort_key("4.0"));
 }
 
 TEST(PartitionOrderTest, NullIsOnlyWithinOpenBoundsAndItsOwnName) {

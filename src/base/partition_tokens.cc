@@ -1,6 +1,8 @@
 #include "base/partition_tokens.h"
 
 #include <algorithm>
+#include <array>
+#include <bit>
 #include <charconv>
 #include <cmath>
 #include <cstddef>
@@ -107,6 +109,29 @@ std::weak_ordering compare_tokens(NameTokenReader left, NameTokenReader right, b
     if (std::is_neq(order)) return order;
   }
   return left.has_token() <=> right.has_token();
+}
+
+std::string make_partition_sort_key(std::string_view name) {
+  std::string key;
+  const auto append_integer = [&](std::uint64_t value) {
+    key.append_range(std::bit_cast<std::array<char, sizeof(value)>>(std::byteswap(value)));
+  };
+  for (NameTokenReader reader(name, may_have_fractions(name)); reader.has_token();) {
+    const NameToken token = reader.read_token();
+    key += static_cast<char>(token.character);
+    if (!token.is_number()) continue;
+    // The addition turns -0 into 0.
+    const auto bits = std::bit_cast<std::uint64_t>(token.value + 0.0);
+    append_integer(token.value < 0 ? ~bits : bits | std::bit_cast<std::uint64_t>(-0.0));
+    const auto [size, integer, fraction] = get_exact_digits(token);
+    if (size > 0 || !fraction.empty()) {
+      key += '\1';
+      append_integer(size);
+      key.append(integer).append(fraction);
+    }
+    key += '\0';
+  }
+  return key;
 }
 
 std::weak_ordering compare_with_bound(std::string_view name, std::string_view bound, DigitReading reading) {

@@ -1,4 +1,4 @@
-"""Open bugs in the rules that judge partition names, unfinished writes and compacted files."""
+"""The rules that judge partition names, unfinished writes and compacted files."""
 
 from contextlib import suppress
 
@@ -15,15 +15,16 @@ def drop_before(fleet, names, bound):
     fleet.finish_operation(fleet.client.drop_partitions(before=bound, sites=[fleet.A]))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the trailing year is not recognized")
-@pytest.mark.parametrize("names", [("123120292300", "010120300000"), ("Mon-31-Dec-2029", "Fri-04-Jan-2030")])
+@pytest.mark.parametrize(
+    "names",
+    [("123120292300", "010120300000"), ("Mon-31-Dec-2029", "Fri-04-Jan-2030"), ("31-12-29", "01-01-30"), ("52", "1")],
+)
 def test_drop_before_keeps_a_later_date_with_a_trailing_year(fleet, names):
     with suppress(coreset.InvalidArgumentError):
         drop_before(fleet, names, names[0])
     assert names[1] in fleet.list_partition_names()[0]
 
 
-@pytest.mark.xfail(strict=True, raises=coreset.InvalidArgumentError, reason="the day and hour are read as a year")
 def test_drop_before_accepts_hours_whose_digits_resemble_a_year(fleet):
     names = ["29122000", "29122001", "30012000", "30012001"]  # YYMMDDHH
     drop_before(fleet, names, names[2])

@@ -39,7 +39,6 @@ The causes come from reading the code.
 
 | Bug | Cause | Test |
 |---|---|---|
-| A job omits a day that no site has, or without bounds one that few have | Only other sites' names make a site late | `test_missing_days.py` |
 | Large close values beside 0 are merged | That column gets no origin ([1600](../../decisions/input/1600-origins-before-rounding.md)) | `test_float32_limits.py` |
 | An export with fewer digits counts twice | Appends are compared by their values | `test_decimal_exports.py` |
 | `predict` ignores an ingest's order of unnamed columns; uint64 IDs return as text | A dataset stores neither that order nor that type | `test_predicted_files.py` |

@@ -1,6 +1,7 @@
 #include "catalog/commands/command_planner.h"
 
 #include <algorithm>
+#include <array>
 #include <boost/unordered/unordered_flat_set.hpp>
 #include <cmath>
 #include <optional>
@@ -250,13 +251,9 @@ proto::Command resolve_operation_command(const proto::OperationRecord& operation
                                          proto::Command command) {
   command.set_base_index(operation.base_index());
   if (command.drop_before().empty()) return command;
-  std::vector<std::string_view> names;
+  check_bounds(std::array{&site}, command.drop_before(), {});
   for (const PartitionState* partition : site.list_current_partitions()) {
-    if (has_ordered_name(partition->get_name())) names.emplace_back(partition->get_name());
-  }
-  check_range_is_unambiguous(names, command.drop_before(), {});
-  for (const std::string_view name : names) {
-    if (is_dropped_before(name, command.drop_before())) command.add_drops(name);
+    if (is_dropped_before(partition->get_name(), command.drop_before())) command.add_drops(partition->get_name());
   }
   return command;
 }

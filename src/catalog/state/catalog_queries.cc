@@ -1,9 +1,12 @@
 #include "catalog/state/catalog_queries.h"
 
 #include <algorithm>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <ranges>
+#include <utility>
 
 #include "base/partition_digest.h"
+#include "catalog/state/partition_contents.h"
 
 namespace coreset {
 
@@ -37,6 +40,43 @@ proto::SiteVersion describe_version(const SiteState& site, std::uint64_t number)
   version.set_commit_unix_ms(commit->version == number ? commit->unix_ms : 0);
   version.set_dimension(commit->dimension);
   return version;
+}
+
+void check_bounds(std::span<const SiteState* const> sites, std::string_view first, std::string_view last) {
+  if (first.empty() && last.empty()) return;
+  struct FirstIngest {
+    std::uint64_t index = UINT64_MAX;
+    // The order in which sites start says nothing about their names.
+    bool is_only_in_first_versions = true;
+  };
+  boost::unordered_flat_map<std::string_view, FirstIngest> ingests;
+  const auto visit_names = [&](const auto& visit) {
+    for (const SiteState* site : sites) {
+      for (const auto& [name, state] : site->names) {
+        if (state.current != 0 && has_ordered_name(name)) visit(*site, state, ingests[name]);
+      }
+    }
+  };
+  visit_names([](const auto&...) {});
+  // Few names need the indexes.
+  bool has_indexes = false;
+  const auto get_ingest_index = [&](std::string_view name) {
+    if (!std::exchange(has_indexes, true)) {
+      visit_names([](const SiteState& site, const NameState& state, FirstIngest& ingest) {
+        const std::uint64_t index = get_first_ingest_index(site, state);
+        ingest.index = std::min(ingest.index, index);
+        if (index != 0 && index != site.version_commits.front().index) ingest.is_only_in_first_versions = false;
+      });
+    }
+    return ingests.at(name).is_only_in_first_versions ? 0 : ingests.at(name).index;
+  };
+  check_range_is_unambiguous(std::vector(std::from_range, ingests | std::views::keys), first, last, get_ingest_index);
+}
+
+std::uint64_t get_first_ingest_index(const SiteState& site, const NameState& name) {
+  const std::uint64_t version = site.get_partition(name.partitions.front()).description.added_version();
+  const auto commit = std::ranges::lower_bound(site.version_commits, version, {}, &VersionCommit::version);
+  return commit == site.version_commits.end() ? 0 : commit->index;
 }
 
 std::vector<std::string> list_holders(const SiteState& site, PartitionPointers partitions) {

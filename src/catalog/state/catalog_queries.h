@@ -41,4 +41,10 @@ void check_partitions_live(const SiteState& site, PartitionPointers partitions);
 // Returns the IDs of the jobs that have selected a purged partition of the site, including deleted ones.
 [[nodiscard]] std::vector<std::string> list_jobs_with_purged_rows(const CatalogState& state, const SiteState& site);
 
+// Calls check_range_is_unambiguous on the current partitions of all `sites` together, since some may be late.
+void check_bounds(std::span<const SiteState* const> sites, std::string_view first, std::string_view last);
+
+// Returns the index of the entry that first gave the site a partition of that name, which it must have had.
+[[nodiscard]] std::uint64_t get_first_ingest_index(const SiteState& site, const NameState& name);
+
 }  // namespace coreset

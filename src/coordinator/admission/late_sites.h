@@ -20,8 +20,13 @@ struct ClusteredRows {
   std::vector<std::string> partition_names;
 };
 
-[[nodiscard]] std::vector<proto::BlockingNode> list_late_sites(const DatasetCatalog& catalog,
-                                                               const proto::JobSpecification& specification,
-                                                               const ClusteredRows& source);
+struct LateSites {
+  std::vector<proto::BlockingNode> nodes;
+  // Whether the sliding window has moved past the job's first partitions, so that no scheduled ingest brings them.
+  bool is_range_expired = false;
+};
+
+[[nodiscard]] LateSites find_late_sites(const DatasetCatalog& catalog, const proto::JobSpecification& specification,
+                                        const ClusteredRows& source);
 
 }  // namespace coreset

@@ -1,6 +1,7 @@
 #include "coordinator/admission/version_selection.h"
 
 #include <algorithm>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <ranges>
 #include <set>
 #include <unordered_map>
@@ -69,22 +70,11 @@ void check_files_distinct(const DatasetCatalog& catalog, const proto::VersionLis
 
 void check_bounds(const DatasetCatalog& catalog, const std::set<std::string>& sites, std::string_view first,
                   std::string_view last) {
-  std::vector<std::string_view> names;
-  for (const std::string& site_name : sites) {
-    const SiteState* site = find_site(catalog, site_name);
-    if (site == nullptr) continue;
-    names.append_range(site->list_current_partitions() | std::views::transform(&PartitionState::get_name));
+  std::vector<const SiteState*> states;
+  for (const std::string& name : sites) {
+    if (const SiteState* site = find_site(catalog, name)) states.push_back(site);
   }
-  check_range_is_unambiguous(names, first, last);
-}
-
-std::vector<const PartitionState*> select_partitions(const SiteState& site, std::string_view first,
-                                                     std::string_view last) {
-  std::vector<const PartitionState*> partitions = site.list_current_partitions();
-  std::erase_if(partitions, [&](const PartitionState* partition) {
-    return !is_partition_in_range(partition->get_name(), first, last);
-  });
-  return partitions;
+  check_bounds(states, first, last);
 }
 
 VersionSelection select_versions(const ClusterConfig& config, const DatasetCatalog& catalog,
@@ -94,13 +84,22 @@ VersionSelection select_versions(const ClusterConfig& config, const DatasetCatal
   std::set<std::string> sites;
   for (const proto::Region& region : specification.regions()) sites.insert_range(region.sites());
   check_bounds(catalog, sites, parameters.first_partition(), parameters.last_partition());
+  // Most sites have the same names.
+  boost::unordered_flat_map<std::string_view, bool> omitted_names;
+  const auto is_omitted = [&](const PartitionState* partition) {
+    const auto [entry, is_new] = omitted_names.try_emplace(partition->get_name());
+    if (is_new)
+      entry->second = !is_partition_in_range(entry->first, parameters.first_partition(), parameters.last_partition());
+    return entry->second;
+  };
   proto::VersionList versions;
   for (const proto::Region& region : specification.regions()) {
     for (const std::string& name : region.sites()) {
       proto::SiteVersion& version = *versions.add_versions();
       if (const SiteState* site = find_site(catalog, name)) {
-        version = describe_selection(
-            *site, select_partitions(*site, parameters.first_partition(), parameters.last_partition()));
+        std::vector<const PartitionState*> partitions = site->list_current_partitions();
+        std::erase_if(partitions, is_omitted);
+        version = describe_selection(*site, partitions);
       }
       version.set_site(name);
     }
@@ -108,7 +107,9 @@ VersionSelection select_versions(const ClusterConfig& config, const DatasetCatal
   check_schemas_match(catalog, versions);
   check_files_distinct(catalog, versions);
   VersionSelection selection = select_holders(config, catalog, std::move(versions));
-  selection.late_sites.insert_range(selection.late_sites.begin(), list_late_sites(catalog, specification, source));
+  const LateSites late = find_late_sites(catalog, specification, source);
+  selection.late_sites.insert_range(selection.late_sites.begin(), late.nodes);
+  selection.is_range_expired = late.is_range_expired;
   return selection;
 }
 

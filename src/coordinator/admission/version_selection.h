@@ -17,15 +17,13 @@ struct VersionSelection {
   proto::VersionList versions;
   // The job must wait until this is empty.
   std::vector<proto::BlockingNode> late_sites;
+  // See LateSites.
+  bool is_range_expired = false;
 };
 
-// Calls check_range_is_unambiguous on the current partitions of all `sites` together, since some may be late.
+// Like that of catalog_queries.h, for the sites with these names.
 void check_bounds(const DatasetCatalog& catalog, const std::set<std::string>& sites, std::string_view first,
                   std::string_view last);
-
-// Returns the site's current partitions within the bounds, in the order of a job's rows.
-[[nodiscard]] std::vector<const PartitionState*> select_partitions(const SiteState& site, std::string_view first,
-                                                                   std::string_view last);
 
 // Throws kInvalidArgument if the catalog has rows of a site that the job neither includes nor excludes. `source` is
 // empty except for an assign job.

@@ -18,6 +18,8 @@ namespace {
 constexpr Milliseconds kCatalogPollInterval{200};
 // Each probe of a diverged holder crosses the metered links.
 constexpr Milliseconds kMaxProbeInterval{5000};
+// A selection holds the catalog's lock, so a job that stays late pauses for this many times its duration.
+constexpr int kSelectionPauseFactor = 200;
 constexpr std::size_t kMaxNamedNodeCount = 20;
 
 // Returns the cluster job behind the centers of `record`, if that is an assign job that selects its own versions.
@@ -75,6 +77,12 @@ JobSelection select_job_rows(const ClusterConfig& config, const CatalogState& st
     selection = select_versions(config, catalog, specification,
                                 cluster_job ? describe_clustered_rows(state, record, *cluster_job) : ClusteredRows());
   }
+  // Waiting would only block the job's series.
+  if (selection.is_range_expired) {
+    const proto::BlockingNode& node = selection.late_sites.front();
+    throw Error(ErrorCode::kNotFound, "first_partition={} precedes the partitions that the sites still have: {} {}",
+                specification.parameters().first_partition(), node.node(), node.reason());
+  }
   // A misspelled dataset is refused at once, unless the job names a partition to wait for.
   const bool is_dataset_expected = has_version(catalog) || !specification.parameters().last_partition().empty();
   if (!selection.late_sites.empty() && is_dataset_expected) {
@@ -85,6 +93,15 @@ JobSelection select_job_rows(const ClusterConfig& config, const CatalogState& st
   *record.mutable_versions() = std::move(selection.versions);
   set_partition_range(catalog, record);
   return {.index = state.get_index(), .record = std::move(record)};
+}
+
+// Whether a site has changed after `selection`. With `needs_late_sites`, each of its late sites must have changed.
+bool has_changed_sites(const DatasetCatalog& catalog, const JobSelection& selection, bool needs_late_sites) {
+  const auto has_changed = [&](const SiteState& site) { return site.change_index > selection.index; };
+  if (!needs_late_sites) return std::ranges::any_of(catalog.sites | std::views::values, has_changed);
+  return std::ranges::all_of(selection.late_sites, [&](const proto::BlockingNode& node) {
+    return catalog.sites.contains(node.node()) && has_changed(catalog.sites.at(node.node()));
+  });
 }
 
 Error make_timeout_error(const proto::JobParameters& parameters, const std::vector<proto::BlockingNode>& nodes) {
@@ -147,17 +164,27 @@ proto::VersionList commit_pin(const LeaderContext& leader, ActiveJob& job, const
   std::optional<proto::JobRecord> cluster_job;
   job.context.retry_operation([&] { cluster_job = load_cluster_job(leader.store, record); });
   std::optional<JobSelection> selection;
+  const proto::JobParameters& parameters = record.specification().parameters();
+  const Milliseconds deadline =
+      Milliseconds(record.submit_unix_ms()) + std::chrono::seconds(parameters.site_timeout_seconds());
+  Milliseconds pause_end{};
   const auto select_rows = [&](const CatalogState& state) {
-    if (!selection || selection->index != state.get_index()) {
-      selection = select_job_rows(leader.config, state, record, cluster_job);
+    const Milliseconds start_time = leader.runtime.get_unix_time();
+    if (selection && selection->index == state.get_index()) return selection->late_sites.empty();
+    if (selection && !selection->late_sites.empty() &&
+        !has_changed_sites(state.get_dataset(parameters.dataset()), *selection, start_time < pause_end)) {
+      return false;
     }
+    selection = select_job_rows(leader.config, state, record, cluster_job);
+    pause_end = std::min(start_time + kSelectionPauseFactor * (leader.runtime.get_unix_time() - start_time),
+                         deadline - kCatalogPollInterval);
     return selection->late_sites.empty();
   };
   const auto plan_pin = [&](const CatalogState& state) {
     check_series_order(state, record);
     if (!select_rows(state)) return proto::CatalogEntry();
-    proto::CatalogEntry entry = plan_job_pin(state, job.job_id, record.specification().parameters().dataset(),
-                                             selection->record.versions(), leader.runtime.get_unix_time().count());
+    proto::CatalogEntry entry = plan_job_pin(state, job.job_id, parameters.dataset(), selection->record.versions(),
+                                             leader.runtime.get_unix_time().count());
     for (proto::JobChange& change : *entry.mutable_job_changes()) change.set_series(record.series());
     return entry;
   };
@@ -170,8 +197,7 @@ proto::VersionList commit_pin(const LeaderContext& leader, ActiveJob& job, const
     wait_for_nodes(leader, job, record, selection->late_sites, kCatalogPollInterval);
   }
   const proto::JobRecord& pinned = selection->record;
-  const bool can_reuse_rows =
-      record.specification().parameters().kind() == proto::JOB_KIND_CLUSTER && !record.has_original();
+  const bool can_reuse_rows = parameters.kind() == proto::JOB_KIND_CLUSTER && !record.has_original();
   const std::string plan_source_job_id =
       can_reuse_rows ? choose_plan_source(leader, job, record) : record.plan_source_job_id();
   const std::uint64_t pin_index = can_reuse_rows ? leader.catalog.read_state()->get_index() : 0;
