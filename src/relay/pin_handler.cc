@@ -16,10 +16,10 @@ struct PinState {
 
 namespace {
 
-proto::SiteRequest make_site_request(const proto::PinRequest& request, const proto::SiteVersion& selection) {
+proto::SiteRequest make_site_request(const std::string& dataset, const proto::SiteVersion& selection) {
   proto::SiteRequest site_request;
   proto::PinRequest& pin = *site_request.mutable_pin();
-  pin.set_dataset(request.dataset());
+  pin.set_dataset(dataset);
   *pin.add_required() = selection;
   return site_request;
 }
@@ -35,21 +35,21 @@ proto::VersionList parse_pin_reply(const std::string& payload, const std::string
 
 proto::VersionList send_pin(StepContext& context, const proto::SiteVersion& selection) {
   return parse_pin_reply(context.client.call_site(context.access, "pin", selection.site(),
-                                                  make_site_request(context.request.pin(), selection),
+                                                  make_site_request(context.request.pin().dataset(), selection),
                                                   selection.ByteSizeLong() + kSiteEntrySizeBytes),
                          selection.site());
 }
 
-proto::VersionList send_probe(StepContext& context, const proto::HolderProbe& probe) {
+}  // namespace
+
+proto::VersionList send_probe(SiteClient& client, const SiteAccess& access, const std::string& dataset,
+                              const proto::HolderProbe& probe) {
   proto::SiteVersion selection;
   selection.set_site(probe.site());
-  return parse_pin_reply(
-      context.client.probe_holder(context.access, probe, make_site_request(context.request.pin(), selection),
-                                  probe.ByteSizeLong() + kSiteEntrySizeBytes),
-      probe.site());
+  return parse_pin_reply(client.probe_holder(access, probe, make_site_request(dataset, selection),
+                                             probe.ByteSizeLong() + kSiteEntrySizeBytes),
+                         probe.site());
 }
-
-}  // namespace
 
 std::string handle_pin(StepContext& context) {
   const proto::PinRequest& request = context.request.pin();
@@ -59,7 +59,8 @@ std::string handle_pin(StepContext& context) {
     calls.emplace_back(selection.site(), [&] { return send_pin(context, selection); });
   }
   for (const proto::HolderProbe& probe : request.probes()) {
-    calls.emplace_back(probe.site(), [&] { return send_probe(context, probe); });
+    calls.emplace_back(probe.site(),
+                       [&] { return send_probe(context.client, context.access, request.dataset(), probe); });
   }
   const auto state = context.states.pin.lock();
   if (std::string bytes = request.SerializeAsString(); bytes != state->request) *state = {.request = std::move(bytes)};

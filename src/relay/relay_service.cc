@@ -11,6 +11,7 @@
 #include "relay/copy_transfer.h"
 #include "relay/region_operation.h"
 #include "relay/relay_job.h"
+#include "relay/step_handlers.h"
 #include "rpc/session_table.h"
 
 namespace coreset {
@@ -65,6 +66,24 @@ struct RelayService::State {
     return reply;
   }
 
+  proto::RelayReply probe_holders(const proto::RelayCall& request) {
+    const auto& probes = request.release().probes();
+    SiteClient client({}, transport, runtime);
+    const SiteAccess access{.epoch = request.epoch(), .byte_limit = std::numeric_limits<std::int64_t>::max()};
+    std::vector<std::optional<proto::VersionList>> replies(probes.size());
+    client.fill_slots(
+        access, replies, [&](std::size_t index) { return probes[static_cast<int>(index)].site(); },
+        [&](std::size_t index) {
+          return send_probe(client, access, request.release().dataset(), probes[static_cast<int>(index)]);
+        });
+    proto::RelayReply reply;
+    reply.set_payload("");
+    for (const auto& versions : replies) *reply.mutable_payload() += versions.value().SerializeAsString();
+    client.report_traffic(0, reply);
+    reply.mutable_site_traffic()->clear_step_times();
+    return reply;
+  }
+
   Transport& transport;
   Runtime& runtime;
   SharedStates shared_states;
@@ -100,6 +119,7 @@ std::string RelayService::handle_request(std::string_view request) {
         .SerializeAsString();
   }
   state_->check_epoch(parsed.epoch());
+  if (!parsed.release().probes().empty()) return state_->probe_holders(parsed).SerializeAsString();
   if (parsed.has_release()) return state_->release_job(parsed).SerializeAsString();
   if (parsed.has_region_operation()) {
     return poll_sites(parse_message<proto::RegionOperation>(parsed.region_operation()), parsed.epoch(),

@@ -18,6 +18,9 @@ namespace coreset {
 [[nodiscard]] const proto::RegionSetup* find_region_setup(const proto::RelayLogEntry& entry);
 
 std::string handle_pin(StepContext& context);
+// Returns the holder's watermark of the probe's site, or an empty list if it does not answer.
+[[nodiscard]] proto::VersionList send_probe(SiteClient& client, const SiteAccess& access, const std::string& dataset,
+                                            const proto::HolderProbe& probe);
 
 std::string handle_assign(StepContext& context);
 

@@ -80,7 +80,7 @@ struct SiteService::State {
     const proto::PinRequest& pin = request.pin();
     check_argument(pin.required_size() == 1, "cannot pin job_id={}: version_count={}, expected 1", request.job_id(),
                    pin.required_size());
-    sessions.check_not_released(request.job_id(), request.epoch());
+    if (!request.job_id().empty()) sessions.check_not_released(request.job_id(), request.epoch());
     const proto::SiteVersion& selection = pin.required(0);
     proto::SiteVersion version;
     *version.mutable_watermark() = wait_on_error(ErrorCode::kDataLoss, [&] {
@@ -103,9 +103,11 @@ struct SiteService::State {
     const std::string& dataset = request.dataset();
     // One site's failure must not block the purges of the others.
     std::exception_ptr failure;
+    proto::CatalogRequest additions;
+    additions.mutable_listing()->set_is_disk_verified(true);
     for (const std::string& site : request.collected_sites()) {
       try {
-        if (store.locate_site(site).try_synchronize_dataset(dataset, *open_catalog(dataset, site))) continue;
+        if (store.locate_site(site).try_synchronize_dataset(dataset, *open_catalog(dataset, site), additions)) continue;
         throw Error(ErrorCode::kUnavailable,
                     "cannot synchronize dataset={:?} of site={}: another process is writing it", dataset, site);
       } catch (const Error&) {
@@ -117,6 +119,7 @@ struct SiteService::State {
 
   proto::SiteReply dispatch_request(const proto::SiteRequest& request) {
     const RequestLog log(request.job_id(), request);
+    store.check_owner();
     store.check_epoch(request.epoch());
     if (request.has_pin()) return check_pin(request);
     if (request.has_site_operation()) {

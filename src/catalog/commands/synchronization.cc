@@ -52,6 +52,13 @@ proto::CatalogEntry plan_damage_report(const SiteState& site, const RequestConte
   return change.holder().damaged_objects().empty() ? proto::CatalogEntry() : entry;
 }
 
+void plan_directory_change(const HolderRecord& record, const proto::DiskListing& listing, proto::HolderChange& change) {
+  if (listing.disk().directory_id() != record.disk.directory_id()) *change.mutable_disk() = listing.disk();
+  change.set_is_disk_verified(listing.is_disk_verified() && (change.has_disk() || record.needs_verification));
+  change.set_forgets_former_disks(listing.forgets_former_disks() &&
+                                  (change.has_disk() || !record.former_directories.empty()));
+}
+
 }  // namespace
 
 const SiteState& get_request_site(const CatalogState& state, const RequestContext& context) {
@@ -84,6 +91,7 @@ proto::CatalogEntry plan_synchronization(const CatalogState& state, const Reques
     if (copy->present_index <= observed_index) holder.add_missing_objects(copy->object_id);
   }
   const auto record = site.holders.find(context.holder);
+  plan_directory_change(record != site.holders.end() ? record->second : HolderRecord(), listing, holder);
   if (record != site.holders.end()) {
     if (record->second.needs_import) holder.set_needs_import(false);
     if (!has_garbage && record->second.confirmed_index < std::min(record->second.garbage_index, observed_index)) {
@@ -122,6 +130,7 @@ void describe_synchronization(const CatalogState& state, const RequestContext& c
   for (const std::string& digest : list_dead_labels(state, context, listing)) reply.add_dead_label_job_digests(digest);
   if (!listing.is_locked()) return;
   const HolderRecord& holder = site.holders.at(context.holder);
+  reply.set_has_unerased_disk(site.has_unerased_directory(holder, false));
   const bool needs_commit =
       reply.needs_repetition() || holder.needs_import || holder.has_pending_purge() || !disk.absent_copies.empty();
   reply.set_needs_repetition(needs_commit || holder.needs_synchronization());

@@ -89,7 +89,7 @@ proto::CatalogEntry plan_copy_binding(const CatalogState& state, const RequestCo
                                       const proto::CatalogRequest& request) {
   check_argument(!request.has_command(), "a request has both copies and a command, expected only one of them");
   const SiteState& site = get_request_site(state, context);
-  if (context.holder != context.site && !site.is_assigned(context.holder) && !site.has_live_copy(context.holder)) {
+  if (context.holder != context.site && !site.is_assigned(context.holder) && !site.is_manual_replica(context.holder)) {
     throw Error(ErrorCode::kConflict, "holder={} is not assigned to site={}", context.holder, context.site);
   }
   std::set<ObjectId> unused_objects(std::from_range, request.listing().object_ids());

@@ -30,7 +30,9 @@ class SitePlanner {
     std::vector<std::string> holders = choose_holders(candidates);
     CopyPlan plan;
     for (const std::string& holder : holders) {
-      if (!std::ranges::contains(candidates, holder)) plan.new_holders.push_back(holder);
+      // A replica whose directory is empty or unmounted is refilled without an assignment too.
+      if (!std::ranges::contains(candidates, holder) && !site_.is_manual_replica(holder))
+        plan.new_holders.push_back(holder);
     }
     if (!plan.new_holders.empty()) return plan;
     std::ranges::stable_sort(holders, {}, [&](const std::string& holder) { return count_lacking_partitions(holder); });

@@ -103,6 +103,13 @@ TEST_F(CopyPlannerTest, CountsAndNeverEvictsAReplicaThatAnOperatorIngested) {
   EXPECT_THAT(make_plan(1).surplus_holders, IsEmpty());
 }
 
+TEST_F(CopyPlannerTest, RefillsAnOperatorsEmptiedReplicaWithoutAssigningIt) {
+  add_copy("c");
+  add_change("c").mutable_holder()->add_missing_objects('c');
+  EXPECT_THAT(make_plan().new_holders, IsEmpty());
+  EXPECT_THAT(list_orders(), ElementsAre("a>c"));
+}
+
 TEST_F(CopyPlannerTest, EvictsOnlyAfterTheRemainingCopiesAreVerified) {
   for (const char* holder : {"c", "d"}) {
     assign_holder(holder);

@@ -1,6 +1,7 @@
 #include "catalog/state/site_change.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "catalog/state/partition_contents.h"
 
@@ -110,8 +111,43 @@ PartitionCopy& open_copy(ObjectId object_id, const std::string& holder, SiteStat
   return copies.emplace_back(object_id, holder, original.bound_index, 0, original.files, original.is_registered);
 }
 
+// Remembers what the holder's last directory has, since an empty mount point cannot erase the rows of its volume.
+void replace_directory(const proto::HolderChange& holder, SiteState& site) {
+  HolderRecord& record = site.holders[holder.name()];
+  const proto::DiskIdentity previous = std::exchange(record.disk, holder.disk());
+  if (const auto returned = record.former_directories.extract(record.disk.directory_id());
+      previous.directory_id() != 0 || returned) {
+    FormerDirectory former{previous.disk_id()};
+    for (const PartitionState& partition : site.partitions) {
+      if (partition.find_present_copy(holder.name()) == nullptr) continue;
+      const bool is_erased = partition.is_purged() ? !record.has_pending_purge()
+                                                   : site.is_dead(partition) && !record.needs_synchronization();
+      if (!is_erased) former.partitions.push_back(partition.get_number());
+    }
+    if (previous.directory_id() != 0 && !former.partitions.empty())
+      record.former_directories[previous.directory_id()] = std::move(former);
+    record.needs_verification = true;
+    // Another directory has confirmed the erasure of this one's rows.
+    if (returned && std::ranges::any_of(returned.mapped().partitions,
+                                        [&](auto number) { return site.is_dead(site.get_partition(number)); }))
+      record.confirmed_index = 0;
+  }
+}
+
+void apply_directory(const proto::HolderChange& holder, SiteState& site) {
+  if (holder.name().empty()) return;
+  if (holder.has_disk()) replace_directory(holder, site);
+  HolderRecord& record = site.holders[holder.name()];
+  if (holder.is_disk_verified()) record.needs_verification = false;
+  // Like any backup, a copy of the node's directory is the operator's to erase.
+  std::erase_if(record.former_directories, [&](const auto& entry) {
+    return entry.second.disk_id == record.disk.disk_id() ? holder.is_disk_verified() : holder.forgets_former_disks();
+  });
+}
+
 void apply_holder(std::uint64_t index, const proto::SiteChange& change, SiteState& site) {
   const proto::HolderChange& holder = change.holder();
+  apply_directory(holder, site);
   for (const proto::ObjectBinding& binding : change.objects()) {
     const bool is_new = site.objects.emplace(binding.object_id(), binding.partition_number()).second;
     if (!is_new || binding.partition_number() == 0) continue;

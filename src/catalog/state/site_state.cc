@@ -84,10 +84,26 @@ const PartitionState* SiteState::find_bound_partition(ObjectId object_id) const 
   return binding == objects.end() || binding->second == 0 ? nullptr : &get_partition(binding->second);
 }
 
+bool SiteState::has_unerased_directory(const HolderRecord& holder, bool includes_copies) const {
+  return std::ranges::any_of(holder.former_directories, [&](const auto& entry) {
+    const FormerDirectory& former = entry.second;
+    return (includes_copies || former.disk_id != holder.disk.disk_id()) &&
+           std::ranges::any_of(former.partitions, [&](auto number) { return get_partition(number).is_purged(); });
+  });
+}
+
 bool SiteState::has_live_copy(std::string_view holder) const {
   return std::ranges::any_of(partitions, [&](const PartitionState& partition) {
     return partition.find_present_copy(holder) != nullptr && !is_dead(partition);
   });
+}
+
+bool SiteState::is_manual_replica(const std::string& holder) const {
+  const auto is_at_holder = [&](const PartitionCopy& copy) { return copy.holder == holder && !copy.is_evicted; };
+  return holders.contains(holder) && !is_assigned(holder) &&
+         std::ranges::any_of(partitions, [&](const PartitionState& partition) {
+           return std::ranges::any_of(partition.copies, is_at_holder) && !is_dead(partition);
+         });
 }
 
 bool SiteState::is_pinned(PartitionNumber number) const {

@@ -70,6 +70,13 @@ struct NameState {
   std::uint64_t purge_version = 0;
 };
 
+// A directory that a holder has reported before its current one.
+struct FormerDirectory {
+  std::uint64_t disk_id = 0;
+  // Those of which it may still have rows or labels.
+  std::vector<PartitionNumber> partitions;
+};
+
 // A node that has, had or was about to write objects of the site.
 struct HolderRecord {
   // It has erased everything that was dead at this index.
@@ -81,6 +88,11 @@ struct HolderRecord {
   // See HolderChange.
   bool is_assigned = false;
   proto::SiteVersion imported_version;
+  proto::DiskIdentity disk;
+  // Whether `disk` may be a copy on a host from which the node has moved, so that the leader must ask the node.
+  bool needs_verification = false;
+  // By directory_id. An unmounted disk stays until it returns, and a copy of `disk` until that is verified.
+  std::map<std::uint64_t, FormerDirectory> former_directories;
 
   [[nodiscard]] bool needs_synchronization() const { return needs_import || confirmed_index < garbage_index; }
   [[nodiscard]] bool has_pending_purge() const { return confirmed_index < purge_index; }
@@ -166,6 +178,12 @@ struct SiteState {
   }
   // Whether the holder has an object of a partition that is not dead.
   [[nodiscard]] bool has_live_copy(std::string_view holder) const;
+
+  // Whether an operator has given the holder such an object. Its disk may have lost it since.
+  [[nodiscard]] bool is_manual_replica(const std::string& holder) const;
+  // Whether a former directory of the holder may have purged rows. The copies of its disk count only with
+  // `includes_copies`.
+  [[nodiscard]] bool has_unerased_directory(const HolderRecord& holder, bool includes_copies) const;
 
   // Whether an unreleased pin covers the partition.
   [[nodiscard]] bool is_pinned(PartitionNumber number) const;

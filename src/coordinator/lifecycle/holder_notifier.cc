@@ -29,7 +29,7 @@ void HolderNotifier::update_notifications() {
   for (const auto& [dataset, catalog] : state->get_datasets()) {
     for (const auto& [name, site] : catalog.sites) {
       for (const auto& [node, holder] : site.holders) {
-        if (!holder.needs_synchronization()) continue;
+        if (!holder.needs_synchronization() && !holder.needs_verification) continue;
         Notification& notification = notifications_[{node, dataset}];
         notification.sites.push_back(name);
         if (holder.garbage_index <= notification.garbage_index) continue;

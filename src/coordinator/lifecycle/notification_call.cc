@@ -25,15 +25,18 @@ proto::RelayReply send_notification(Transport& transport, const RegionConfig& re
                                     const std::stop_token& stop_token) {
   const proto::ReleaseRequest& release = request.release();
   // The reply to a retention may name every site of the request, with a few more bytes for each.
-  const std::uint64_t max_reply_bytes = kEnvelopeSizeBytes + (release.has_retention() ? 2 * release.ByteSizeLong() : 0);
+  // That to probes has an entry for each.
+  const bool names_sites = release.has_retention() || !release.probes().empty();
+  const std::uint64_t max_reply_bytes =
+      kEnvelopeSizeBytes + (names_sites ? 2 * release.ByteSizeLong() : 0) + release.probes_size() * kSiteEntrySizeBytes;
+  const int site_count = release.sites_size() + release.probes_size();
   const std::uint64_t max_call_bytes = compute_call_byte_bound(request.ByteSizeLong() + max_reply_bytes);
   std::uint64_t link_bytes = max_call_bytes;
-  std::uint64_t site_bytes = release.sites_size() * max_call_bytes;
+  std::uint64_t site_bytes = site_count * max_call_bytes;
   bool is_upper_bound = true;
   const auto log_bytes = [&](std::string_view event) {
     spdlog::info("notification of node={} {}: total_bytes={} cross_region_bytes={} is_upper_bound={} site_count={}",
-                 node, event, link_bytes + site_bytes, region.is_local ? 0 : link_bytes, is_upper_bound,
-                 release.sites_size());
+                 node, event, link_bytes + site_bytes, region.is_local ? 0 : link_bytes, is_upper_bound, site_count);
   };
   // Accounts for the call if this process crashes.
   log_bytes("started");

@@ -84,7 +84,8 @@ std::vector<std::string> list_pending_holders(const Call& call, const SiteState&
                                               const SiteRegions& configured_nodes) {
   std::vector<std::string> nodes;
   for (const auto& [node, holder] : site.holders) {
-    if (holder.has_pending_purge() && configured_nodes.contains(node)) nodes.push_back(node);
+    const bool is_pending = holder.has_pending_purge() || site.has_unerased_directory(holder, true);
+    if (is_pending && configured_nodes.contains(node)) nodes.push_back(node);
   }
   nodes.append_range(call.get_jobs().cache_notifier.list_pending_relays(get_purge_index(site)));
   return nodes;

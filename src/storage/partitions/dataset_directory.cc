@@ -15,6 +15,15 @@ constexpr std::string_view kDataPrefix = "data-";
 constexpr std::array kObjectExtensions{kHeaderExtension, kRowExtension,      kIdExtension,
                                        kWeightExtension, kPositionExtension, kIndexExtension};
 
+// Whether a release before the catalog log may have written the file, or its import has.
+bool is_earlier_name(std::string_view name) {
+  std::uint64_t number = 0;
+  if (consume_number(name, kDataPrefix, number, 16)) return name == ".collected" || name.ends_with(".sketch");
+  if (consume_number(name, "manifest-", number)) return name.empty();
+  return consume_number(name, "acknowledged1-", number) || consume_number(name, "collected-", number) ||
+         name.starts_with("pin1-") || name.starts_with("pin2-") || name == "imported";
+}
+
 }  // namespace
 
 bool consume_number(std::string_view& text, std::string_view prefix, std::uint64_t& value, int base) {
@@ -56,7 +65,7 @@ DatasetListing DatasetDirectory::list_files() const {
       listing.objects[file_id].push_back(path_ / name);
     } else if ((is_data_file && extension == kTemporaryExtension) || name == kTemporaryViewFileName) {
       listing.temporary_paths.push_back(path_ / name);
-    } else if (name != kViewFileName && !name.starts_with('.')) {
+    } else if (is_earlier_name(name)) {
       listing.unknown_names.push_back(name);
     }
   }

@@ -30,7 +30,7 @@ struct DatasetListing {
   // The paths of each object's files, by its ID.
   std::map<std::uint64_t, std::vector<std::filesystem::path>> objects;
   std::vector<std::filesystem::path> temporary_paths;
-  // Such as an earlier release's. Omits hidden files, which NFS and copying tools create.
+  // Those of an earlier release. Any other file is the operator's, and is neither read nor removed.
   std::vector<std::string> unknown_names;
 };
 

@@ -102,6 +102,28 @@ void write_synced_file(FileSystem& file_system, const std::filesystem::path& pat
   file->sync_contents();
 }
 
+void replace_file(FileSystem& file_system, const std::filesystem::path& path, std::string_view bytes) {
+  const std::filesystem::path temporary_path = path.string() + std::string(kTemporaryExtension);
+  write_synced_file(file_system, temporary_path, bytes);
+  file_system.rename_file(temporary_path, path);
+  file_system.sync_directory(path.parent_path());
+}
+
+// Returns nothing if the file that `read_file` decodes is missing or damaged.
+template <typename Reader>
+std::optional<std::invoke_result_t<Reader>> try_read_file(const Reader& read_file) {
+  try {
+    return read_file();
+  } catch (const Error& error) {
+    if (error.get_code() == ErrorCode::kDataLoss) {
+      spdlog::warn("ignoring a damaged file: {}", error.what());
+    } else if (error.get_code() != ErrorCode::kNotFound) {
+      throw;
+    }
+    return std::nullopt;
+  }
+}
+
 }  // namespace
 
 std::string encode_object_header(const proto::ObjectHeader& header) { return encode_file(kObjectHeaderFormat, header); }
@@ -141,24 +163,28 @@ void write_object_header(const DatasetDirectory& directory, const proto::ObjectH
 
 std::optional<proto::SiteView> read_view(const DatasetDirectory& directory) {
   const std::string path = directory.get_path() / kViewFileName;
-  try {
-    return decode_view(read_whole_file(directory.get_file_system(), path), path);
-  } catch (const Error& error) {
-    if (error.get_code() == ErrorCode::kDataLoss) {
-      spdlog::warn("ignoring a damaged view: {}", error.what());
-    } else if (error.get_code() != ErrorCode::kNotFound) {
-      throw;
-    }
-    return std::nullopt;
-  }
+  return try_read_file([&] { return decode_view(read_whole_file(directory.get_file_system(), path), path); });
 }
 
 void write_view(const DatasetDirectory& directory, const proto::SiteView& view) {
-  const std::filesystem::path path = directory.get_path() / kViewFileName;
-  const std::filesystem::path temporary_path = directory.get_path() / kTemporaryViewFileName;
-  write_synced_file(directory.get_file_system(), temporary_path, encode_view(view));
-  directory.get_file_system().rename_file(temporary_path, path);
-  directory.sync_entries();
+  replace_file(directory.get_file_system(), directory.get_path() / kViewFileName, encode_view(view));
+}
+
+std::optional<proto::DirectoryMarker> read_marker(FileSystem& file_system, const std::filesystem::path& store_directory,
+                                                  FileStatus& status) {
+  const std::string path = store_directory / kMarkerFileName;
+  return try_read_file([&] {
+    const std::unique_ptr<File> file = file_system.open_file(path);
+    status = file->get_status();
+    std::string bytes(status.size_bytes, '\0');
+    file->read_at(0, bytes);
+    return decode_file<proto::DirectoryMarker>(bytes, kMarkerFormat, path);
+  });
+}
+
+void write_marker(FileSystem& file_system, const std::filesystem::path& store_directory,
+                  const proto::DirectoryMarker& marker) {
+  replace_file(file_system, store_directory / kMarkerFileName, encode_file(kMarkerFormat, marker));
 }
 
 }  // namespace coreset

@@ -1,4 +1,5 @@
-// The header of an object and the view of a site: their encoding and their files (docs/stored-formats.md).
+// The header of an object, the view of a site and the marker of a node: their encoding and their files
+// (docs/stored-formats.md).
 #pragma once
 
 #include <cstddef>
@@ -15,6 +16,9 @@ namespace coreset {
 // A file is one of these lines, the protobuf message, and the digest of both.
 inline constexpr std::string_view kObjectHeaderFormat = "coreset object 1\n";
 inline constexpr std::string_view kViewFormat = "coreset view 1\n";
+inline constexpr std::string_view kMarkerFormat = "coreset owner 1\n";
+
+inline constexpr std::string_view kMarkerFileName = "owner";
 
 std::string encode_object_header(const proto::ObjectHeader& header);
 std::string encode_view(const proto::SiteView& view);
@@ -34,5 +38,12 @@ void write_object_header(const DatasetDirectory& directory, const proto::ObjectH
 std::optional<proto::SiteView> read_view(const DatasetDirectory& directory);
 // Replaces the view atomically and durably. Requires the writer lock.
 void write_view(const DatasetDirectory& directory, const proto::SiteView& view);
+
+// Returns nothing if the file is missing or damaged. Otherwise sets `status` to that of the file.
+std::optional<proto::DirectoryMarker> read_marker(FileSystem& file_system, const std::filesystem::path& store_directory,
+                                                  FileStatus& status);
+// Replaces the marker atomically and durably.
+void write_marker(FileSystem& file_system, const std::filesystem::path& store_directory,
+                  const proto::DirectoryMarker& marker);
 
 }  // namespace coreset

@@ -12,6 +12,7 @@
 #include "base/runtime.h"
 #include "formats/row_reader.h"
 #include "formats/row_source.h"
+#include "proto/catalog_entry.pb.h"
 #include "sample_index/segment_index.h"
 #include "storage/partitions/dataset_directory.h"
 #include "storage/partitions/partition_entry.h"
@@ -28,6 +29,8 @@ struct SegmentStoreOptions {
   // Converts a directory that an earlier release wrote. Called with the writer lock held, before each synchronization
   // of a directory that has unknown files. It writes the headers and the view, and removes the other files last.
   std::function<void(const DatasetDirectory&)> import_directory;
+  // Throws unless the node's directory is this process's to use. Called before each use and after each listing.
+  std::function<proto::DiskIdentity()> identify_disk = [] { return proto::DiskIdentity(); };
   // Label files expire after this long.
   Milliseconds retention = std::chrono::days(30);
   // Affects job results, so only tests lower it.

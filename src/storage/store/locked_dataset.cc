@@ -51,13 +51,14 @@ std::optional<proto::SiteView> read_site_view(const StoreContext& context) {
 void check_files_known(const DatasetDirectory& directory, const DatasetListing& listing) {
   if (listing.unknown_names.empty()) return;
   throw Error(ErrorCode::kUnavailable,
-              "directory {} has the unknown file {:?}; the site's daemon imports the files of an earlier release when "
-              "it starts, and any other file must be moved out",
+              "directory {} has the file {:?} of an earlier release, which the site's daemon imports when it starts",
               directory.get_path().string(), listing.unknown_names.front());
 }
 
 void import_unknown_files(const DatasetDirectory& directory, const SegmentStoreOptions& options) {
-  if (options.import_directory && !directory.list_files().unknown_names.empty()) options.import_directory(directory);
+  if (!options.import_directory || directory.list_files().unknown_names.empty()) return;
+  options.identify_disk();
+  options.import_directory(directory);
 }
 
 void renew_command_id(Runtime& runtime, proto::Command& command) {
@@ -90,7 +91,10 @@ CommitReport make_commit_report(const proto::CatalogReply& reply) {
 }
 
 LockedDataset::LockedDataset(const StoreContext& context, std::unique_ptr<FileLock> lock, CatalogClient& catalog)
-    : context_(context), lock_(std::move(lock)), catalog_(catalog) {
+    : context_(context),
+      lock_(std::move(lock)),
+      catalog_(catalog),
+      disk_id_(context.options.identify_disk().disk_id()) {
   import_unknown_files(context.directory, context.options);
   stored_view_ = read_site_view(context);
   // An import writes such a view, only for its names.
@@ -149,6 +153,12 @@ proto::CatalogRequest LockedDataset::list_disk() {
   // The catalog takes an unlisted file for erased, also if a killed process removed it.
   directory.sync_entries();
   labels.sync_entries();
+  *disk.mutable_disk() = context_.options.identify_disk();
+  // A directory gets its marker late if its disk was full.
+  if (disk_id_ != 0 && disk.disk().disk_id() != disk_id_) {
+    throw Error(ErrorCode::kUnavailable, "directory {} was replaced or unmounted; repeat the command",
+                directory.get_path().parent_path().string());
+  }
   return request;
 }
 
@@ -189,6 +199,7 @@ void LockedDataset::store_watermark() { update_view(true); }
 void LockedDataset::apply_reply(proto::CatalogReply reply, bool waits_for_confirmation) {
   if (!first_index_) first_index_ = reply.position().index();
   for (reply_ = std::move(reply);; reply_ = catalog_.send_request(list_disk())) {
+    report_.has_unerased_disk = reply_.has_unerased_disk();
     delete_dead_files();
     // No scan has covered these files, and their copies count as soon as the settings are confirmed.
     if (reply_.has_copy_settings() && !(stored_view_ && stored_view_->has_copy_settings()))

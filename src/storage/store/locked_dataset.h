@@ -18,6 +18,8 @@ namespace coreset {
 struct CollectionReport {
   std::size_t removed_object_count = 0;
   std::size_t removed_file_count = 0;
+  // See CatalogReply.
+  bool has_unerased_disk = false;
 };
 
 LabelDirectory locate_label_directory(const StoreContext& context);
@@ -63,7 +65,7 @@ class LockedDataset {
   // Sends the disk's listing, durably deletes what is dead and writes the view, until the catalog has recorded the
   // disk's state. A full disk keeps its earlier view. Throws as CatalogClient and check_files_known do.
   void synchronize() { synchronize({}); }
-  // The same, with the copies of `additions` and the verification results of its listing. After a refusal of the copies
+  // The same, with the copies of `additions` and the other members of its listing. After a refusal of the copies
   // it deletes their objects.
   void synchronize(const proto::CatalogRequest& additions);
   // Makes the last reply's watermark durable. Throws kResourceExhausted if the disk is full.
@@ -94,6 +96,7 @@ class LockedDataset {
   const StoreContext& context_;
   std::unique_ptr<FileLock> lock_;
   CatalogClient& catalog_;
+  const std::uint64_t disk_id_;
   std::optional<proto::SiteView> stored_view_;
   // Its position is the watermark.
   proto::CatalogReply reply_;

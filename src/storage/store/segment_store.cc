@@ -47,9 +47,9 @@ std::unique_ptr<FileLock> wait_for_writer_lock(const DatasetDirectory& directory
 }
 
 CollectionReport synchronize_directory(const StoreContext& context, std::unique_ptr<FileLock> lock,
-                                       CatalogClient& catalog) {
+                                       CatalogClient& catalog, const proto::CatalogRequest& additions) {
   LockedDataset dataset(context, std::move(lock), catalog);
-  dataset.synchronize();
+  dataset.synchronize(additions);
   return dataset.get_collection_report();
 }
 
@@ -220,12 +220,13 @@ AcceptanceReport SegmentStore::accept_disk(const AcceptanceRequest& request, Cat
 }
 
 std::optional<CollectionReport> SegmentStore::try_synchronize_dataset(const std::string& dataset,
-                                                                      CatalogClient& catalog) {
+                                                                      CatalogClient& catalog,
+                                                                      const proto::CatalogRequest& additions) {
   const StoreContext context = locate_dataset(dataset);
   context.directory.create_if_new();
   std::unique_ptr<FileLock> lock = context.directory.try_lock_writer();
   if (!lock) return std::nullopt;
-  return synchronize_directory(context, std::move(lock), catalog);
+  return synchronize_directory(context, std::move(lock), catalog, additions);
 }
 
 void SegmentStore::complete_import(const DatasetDirectory& directory, const std::stop_token& stop_token) {
@@ -240,7 +241,9 @@ void SegmentStore::import_dataset(const std::string& dataset, const std::stop_to
 }
 
 CollectionReport SegmentStore::synchronize_all(std::set<HeldDataset> datasets, const CatalogClientFactory& open_catalog,
-                                               const std::stop_token& stop_token) {
+                                               const std::stop_token& stop_token,
+                                               const proto::CatalogRequest& additions) {
+  check_owner();
   CollectionReport report;
   std::exception_ptr first_failure;
   const auto run_step = [&](const std::function<void()>& step) {
@@ -269,8 +272,10 @@ CollectionReport SegmentStore::synchronize_all(std::set<HeldDataset> datasets, c
       const SegmentStore store = locate_site(site);
       const StoreContext context = store.locate_dataset(dataset);
       report.removed_file_count += store.locate_labels().remove_expired_labels();
-      const CollectionReport counts = synchronize_directory(
-          context, wait_for_writer_lock(context.directory, runtime_, stop_token), *open_catalog(dataset, site));
+      const CollectionReport counts =
+          synchronize_directory(context, wait_for_writer_lock(context.directory, runtime_, stop_token),
+                                *open_catalog(dataset, site), additions);
+      report.has_unerased_disk |= counts.has_unerased_disk;
       report.removed_object_count += counts.removed_object_count;
       report.removed_file_count += counts.removed_file_count;
     });

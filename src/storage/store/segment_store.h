@@ -48,6 +48,8 @@ class SegmentStore {
   // The marker shows that the node's daemon uses this directory, and not one of the same path on another host.
   [[nodiscard]] bool has_daemon_marker() const;
   void create_daemon_marker();
+  // Throws as SegmentStoreOptions::identify_disk does.
+  void check_owner() const { options_.identify_disk(); }
 
   // Both find the objects of selection.partition_runs, write nothing, and throw as resolve_selection does. The first
   // returns the disk's watermark.
@@ -88,11 +90,12 @@ class SegmentStore {
   void import_dataset(const std::string& dataset, const std::stop_token& stop_token = {});
 
   // See LockedDataset::synchronize. Returns nothing if another writer holds the lock.
-  std::optional<CollectionReport> try_synchronize_dataset(const std::string& dataset, CatalogClient& catalog);
+  std::optional<CollectionReport> try_synchronize_dataset(const std::string& dataset, CatalogClient& catalog,
+                                                          const proto::CatalogRequest& additions = {});
   // Synchronizes `datasets` and every other one on the disk, including replicas, and removes expired labels. Waits for
   // their writers. Throws the first failure after it has tried all.
   CollectionReport synchronize_all(std::set<HeldDataset> datasets, const CatalogClientFactory& open_catalog,
-                                   const std::stop_token& stop_token = {});
+                                   const std::stop_token& stop_token = {}, const proto::CatalogRequest& additions = {});
 
   // Includes those of the replicas here.
   [[nodiscard]] std::vector<DatasetDirectory> list_directories() const;
