@@ -197,13 +197,16 @@ def test_log_accounts_for_every_byte_that_carries_a_drop_to_a_replica(tmp_path):
         before = cluster.get_status()
         log_path = next(Path(node["log"]) for node in before["nodes"] if node["role"] == "coordinator")
         run_command("drop-partition", "+00000001", site=SITE, config=cluster.config_path)
-        (call,) = wait_until(lambda: [call for call in read_notifications(log_path) if not call["is_upper_bound"]])
         # The drop, and each holder's confirmation.
         wait_until(lambda: cluster.count_replicated_entries() >= entry_count + 3)
+        # The site itself is notified too, unless its command's confirmation has crossed the link first.
+        wait_until(lambda: not any(call["is_upper_bound"] for call in read_notifications(log_path)))
+        calls = read_notifications(log_path)
         carried = {key: count - before["bytes"][key] for key, count in cluster.get_status()["bytes"].items()}
         scrapes += [cluster.scrape_log_bytes(), cluster.scrape_log_bytes()]
 
+    assert log_path.read_text().count(f"notification of node={REPLICA_HOLDER} started") == 1
     for key, carried_bytes in carried.items():
         probe_bytes = scrapes[2][key] - scrapes[1][key]
         entry_bytes = scrapes[1][key] - scrapes[0][key] - probe_bytes
-        assert call["bytes"][key] + entry_bytes == carried_bytes
+        assert sum(call["bytes"][key] for call in calls) + entry_bytes == carried_bytes
