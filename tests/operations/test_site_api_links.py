@@ -40,3 +40,17 @@ def test_remote_sites_ingest_is_counted_and_needs_its_link(fleet):
 
     # A file has at least 64 bytes of checksums.
     assert 64 * file_count < count_api_bytes(fleet) < count_api_bytes(fleet, "total")
+
+
+def test_later_night_of_a_parent_directory_sends_only_the_new_days_files(fleet):
+    day_count, file_count = 10, 100
+    night_bytes = []
+    for days in (range(1, day_count + 1), [day_count + 1]):
+        path = write_days(fleet, fleet.C, days, file_count)
+        start_bytes = count_api_bytes(fleet)
+        fleet.run_command("ingest", path, "--all-sites", *(f"--exclude-site={site}" for site in (fleet.A, fleet.B)))
+        night_bytes.append(count_api_bytes(fleet) - start_bytes)
+
+    assert night_bytes[1] < night_bytes[0] / 3
+    (site,) = (site for site in fleet.client.list_partitions() if site["site"] == fleet.C)
+    assert [partition["row_count"] for partition in site["partitions"]] == [2 * file_count] * (day_count + 1)

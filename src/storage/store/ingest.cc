@@ -334,6 +334,8 @@ class Ingest {
       put.set_object_id(task.staged.entry.file_id());
       put.set_is_registered(std::ranges::any_of(task.staged.entry.layout().extents(), &proto::Extent::has_registered));
       put.set_has_origin(!task.staged.entry.layout().origin().empty());
+      // The catalog has the files of a bound object. An append may be compared with other partitions by its files.
+      if (!task.is_new() && !command_.is_append()) put.mutable_partition()->clear_files();
       if (!task.is_new()) continue;
       put.set_is_stored_order_lost(is_stored_order_lost(task));
       if (options_.should_replace || options_.should_purge) continue;
