@@ -29,6 +29,13 @@ def test_estimate_and_admission_follow_a_regions_cost_and_not_its_rows(fleet):
     assert fleet.run_job(20, first_partition="day1")["reuse"] == pytest.approx(expected_reuse, rel=0.25)
 
 
+def test_estimate_command_assumes_a_warm_start_with_its_seed(fleet):
+    ingest_day(fleet, 0)
+    job_id = fleet.run_job(20, seed=7)["job_id"]
+    assert fleet.run_json("estimate", k=20, warm_start=job_id, seed=7)["reuse"]["row_count"] > 0
+    assert fleet.run_json("estimate", k=20, warm_start=job_id)["reuse"]["row_count"] == 0
+
+
 def test_job_is_refused_before_its_sample_overfills_a_relay(fleet):
     for site, scale in ((A, 1), (C, 100)):
         fleet.ingest_rows(site, scale * np.random.default_rng(scale).standard_normal((100_000, 16), dtype=np.float32))

@@ -64,6 +64,7 @@ const CommandRegistration kEstimate("estimate", [](CLI::App& command) {
   add_client_options(command, options->client);
   add_size_options(command, options->job);
   add_data_options(command, options->job);
+  add_seed_option(command, options->job);
   command.add_option("--warm-start", options->job.warm_start_job_id, "Assume a warm start from this job")
       ->check(make_name_validator("warm_start_job_id"));
   command.add_option("--link-mbit", options->estimate.link_mbit, "Bandwidth of each link between regions")
