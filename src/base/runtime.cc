@@ -9,14 +9,20 @@
 #include <exception>
 #include <mutex>
 #include <random>
+#include <system_error>
 #include <thread>
 #include <utility>
 #include <vector>
 
+#include "base/error.h"
 #include "base/task_context.h"
 
 namespace coreset {
 namespace {
+
+constexpr Milliseconds kThreadRetryDelay{20};
+// Callers that wait may themselves hold all threads, so one must give up eventually.
+constexpr Milliseconds kThreadTimeout{60'000};
 
 // Runs each task on its own thread, and keeps a thread for a while after its task. Starting and ending a thread maps
 // and unmaps its stack, which interrupts every core that runs the process, and a relay starts a task per site and page.
@@ -99,7 +105,21 @@ class SystemRuntime final : public Runtime {
       const TaskScope scope(context);
       task();
     };
-    return std::async(std::launch::async, std::move(run_task)).share();
+    const auto shared_task = std::make_shared<decltype(run_task)>(std::move(run_task));
+    for (Milliseconds wait_time{0};; wait_time += kThreadRetryDelay) {
+      try {
+        return std::async(std::launch::async, [shared_task] { (*shared_task)(); }).share();
+      } catch (const std::system_error& error) {
+        if (wait_time >= kThreadTimeout) {
+          throw Error(ErrorCode::kUnavailable,
+                      "cannot start a thread within timeout_ms={}: {}; raise the host's limit on threads, or lower "
+                      "max_concurrent_jobs",
+                      kThreadTimeout.count(), error.what());
+        }
+      }
+      report_progress();
+      std::this_thread::sleep_for(kThreadRetryDelay);
+    }
   }
 
   std::uint64_t generate_identifier() override {
@@ -133,9 +153,12 @@ void run_concurrently(Runtime& runtime, std::size_t count, std::size_t task_coun
     // Starting a task may throw.
     const boost::scope::scope_exit join_tasks([&] { std::ranges::for_each(tasks, &std::shared_future<void>::wait); });
     tasks.reserve(std::min(count, task_count));
-    for (std::size_t index = 1; index < std::min(count, task_count); ++index)
-      tasks.push_back(&runtime == &get_system_runtime() ? start_cached_task(run_remaining)
-                                                        : runtime.start_task(run_remaining));
+    try {
+      for (std::size_t index = 1; index < std::min(count, task_count); ++index)
+        tasks.push_back(&runtime == &get_system_runtime() ? start_cached_task(run_remaining)
+                                                          : runtime.start_task(run_remaining));
+    } catch (const std::system_error&) {  // The tasks so far do the work.
+    }
     run_remaining();
   }
   for (const std::exception_ptr& failure : failures) {

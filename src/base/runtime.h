@@ -25,7 +25,8 @@ class Runtime {
   virtual void sleep_for(Milliseconds duration, std::stop_token stop_token) = 0;
 
   // Runs `task`, which may block, concurrently with the caller. The caller must wait for the future.
-  // The task inherits the caller's TaskContext.
+  // The task inherits the caller's TaskContext. At the host's limit on threads it waits for one, and throws
+  // kUnavailable after a minute, or kCancelled.
   [[nodiscard]] virtual std::shared_future<void> start_task(std::function<void()> task) = 0;
 
   // Returns a random non-zero value that differs between processes. No job result depends on it.
@@ -36,7 +37,8 @@ class Runtime {
 Runtime& get_system_runtime();
 
 // Calls body(index) for each index in [0, count), which may block, on at most `task_count` tasks. Waits for all calls,
-// then rethrows the exception of the lowest index that failed.
+// then rethrows the exception of the lowest index that failed. At the host's limit on threads it uses fewer tasks, so
+// no call may wait for one with a higher index.
 void run_concurrently(Runtime& runtime, std::size_t count, std::size_t task_count,
                       const std::function<void(std::size_t)>& body);
 

@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include <system_error>
 #include <vector>
 
 #include "coordinator/lifecycle/holder_notifier.h"
@@ -85,7 +84,7 @@ void LeaderTerm::run_scheduler() {
       for (const std::string& job_id : jobs_.scheduler.list_ready_jobs()) {
         stages.push_back(runtime_.start_task([this, job_id] { jobs_.scheduler.advance_job(job_id); }));
       }
-    } catch (const std::system_error& error) {
+    } catch (const std::exception& error) {
       spdlog::error("cannot start a thread for a job: {}", error.what());
     }
     wait_for_change(change_count,

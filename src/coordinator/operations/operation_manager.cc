@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <ranges>
-#include <system_error>
 
 #include "base/message.h"
 #include "base/partition_digest.h"
@@ -117,7 +116,7 @@ void OperationManager::follow_log() {
     try {
       tasks_.push_back(runtime_.start_task([this, operation] { run_operation(*operation); }));
       operations->emplace(operation_id, operation);
-    } catch (const std::system_error& error) {
+    } catch (const std::exception& error) {
       spdlog::error("cannot yet start a thread for operation_id={}: {}", operation_id, error.what());
     }
   }
