@@ -3,6 +3,7 @@
 #include <sys/resource.h>
 
 #include "base/error.h"
+#include "base/task_context.h"
 
 namespace coreset {
 namespace {
@@ -47,6 +48,7 @@ bool read_file_range(const FileDescriptor& file, std::uint64_t offset, std::span
     if (size == 0) return false;
     offset += size;
     output = output.subspan(size);
+    record_task_progress();
   }
   return true;
 }
@@ -59,6 +61,7 @@ void write_file_range(const FileDescriptor& file, std::uint64_t offset, std::str
         path);
     offset += size;
     bytes.remove_prefix(size);
+    record_task_progress();
   }
 }
 

@@ -31,10 +31,14 @@ TaskScope::TaskScope(TaskContext context) : context_(std::move(context)) {
   previous_ = exchange_task_context(&context_);
 }
 
+void record_task_progress() {
+  if (current_context != nullptr && current_context->progress) current_context->progress->record_progress();
+}
+
 void report_progress() {
   if (current_context == nullptr) return;
   if (current_context->stop_token.stop_requested()) throw Error(ErrorCode::kCancelled, "the computation was cancelled");
-  if (current_context->progress) current_context->progress->record_progress();
+  record_task_progress();
 }
 
 }  // namespace coreset

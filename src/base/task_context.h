@@ -55,6 +55,9 @@ class TaskScope {
   const TaskContext* previous_;
 };
 
+// Advances the context's counter. Every completed open, read and write of a file does so.
+void record_task_progress();
+
 // Records progress, and throws kCancelled if the context's stop token was signaled. Every iteration of a parallel loop
 // does so; call it from a sequential loop that can run for seconds.
 void report_progress();

@@ -70,7 +70,7 @@ HttpResponse skip_heartbeats(HttpConnection& connection, Milliseconds heartbeat_
     if (response.status != kHeartbeatStatus) return response;
     if (!response.headers.contains(kProgressHeader)) continue;
     // This node detects a stall of its peer, so it has not stalled itself while it waits.
-    if (const auto& progress = get_task_context().progress) progress->record_progress();
+    record_task_progress();
     unchanged_count = response.headers[kProgressHeader] == counter ? unchanged_count + 1 : 0;
     counter = response.headers[kProgressHeader];
   }

@@ -128,6 +128,7 @@ class S3ObjectFile final : public ObjectFile {
     object_key_ = compute_checksum(uri_.native(), version_);
     const RangeGroup whole_object = {{0, size_bytes_}};
     plan_reads({&whole_object, 1});
+    record_task_progress();
   }
   S3ObjectFile(const S3ObjectFile&) = delete;
   S3ObjectFile& operator=(const S3ObjectFile&) = delete;
@@ -149,6 +150,7 @@ class S3ObjectFile final : public ObjectFile {
       std::memcpy(output.data(), contents.bytes->data() + (offset - block.range.offset), size_bytes);
       offset += size_bytes;
       output = output.subspan(size_bytes);
+      record_task_progress();
     }
   }
 

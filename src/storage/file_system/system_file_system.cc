@@ -15,6 +15,7 @@
 #include "base/buffer.h"
 #include "base/error.h"
 #include "base/file_descriptor.h"
+#include "base/task_context.h"
 #include "storage/file_system/file_mapping.h"
 #include "storage/file_system/file_system.h"
 
@@ -210,6 +211,7 @@ class SystemFileSystem final : public FileSystem {
  private:
   [[nodiscard]] std::unique_ptr<SystemFile> open_path(const Path& path, int flags) const {
     FileDescriptor descriptor(check_system_call(open(path.c_str(), flags | O_CLOEXEC, 0666), "open", path));
+    record_task_progress();
     return std::make_unique<SystemFile>(std::move(descriptor), path, should_sync_);
   }
 

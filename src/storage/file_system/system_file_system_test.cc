@@ -1,6 +1,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include "base/task_context.h"
 #include "formats/npy.h"
 #include "formats/npy_reader.h"
 #include "storage/file_system/paged_section.h"
@@ -27,6 +28,21 @@ TEST_F(SystemFileSystemTest, NewDirectoryIsClosedToOtherUsersWhateverTheUmask) {
   EXPECT_NO_THROW(file_system_.create_directory(directory_ / "dataset"));
   const std::unique_ptr<File> file = file_system_.create_file(directory_ / "file");
   EXPECT_THROW(file_system_.create_directory(directory_ / "file"), Error);
+}
+
+// A request that opens thousands of files on a slow disk would otherwise count as stalled.
+TEST_F(SystemFileSystemTest, EachOpenWriteAndReadCountsAsProgress) {
+  const auto progress = std::make_shared<ProgressCounter>();
+  const TaskScope scope({.progress = progress});
+  const std::unique_ptr<File> file = file_system_.create_file(directory_ / "file");
+  EXPECT_EQ(progress->get_value(), 1);
+  std::string bytes = "ab";
+  file->write_at(0, bytes);
+  EXPECT_EQ(progress->get_value(), 2);
+  file->read_at(0, bytes);
+  EXPECT_EQ(progress->get_value(), 3);
+  EXPECT_THROW(std::ignore = file_system_.open_file(directory_ / "missing"), Error);
+  EXPECT_EQ(progress->get_value(), 3);
 }
 
 TEST_F(SystemFileSystemTest, ScatteredReadsReturnAdjacentRepeatedAndDistantRecords) {
