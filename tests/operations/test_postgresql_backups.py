@@ -153,3 +153,32 @@ def test_tables_of_lost_jobs_are_dropped_if_their_locks_exceed_the_lock_table(tm
         )
         deployment.restart_nodes("main")
         wait_until(lambda: not server.run_statement(table_query))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A dump lists a table whose drop is being committed")
+def test_dump_succeeds_if_it_starts_while_a_drop_commits(tmp_path):
+    with PostgresqlServer() as server, RestorableDeployment(tmp_path, server) as deployment:
+        deployment.start_nodes(make_rows(300))
+        client = deployment.create_client()
+        job_id = client.wait_for_job(client.submit_job(2)["job_id"])["job_id"]
+        # Suspends the commit of a drop for as long as the table `suspension` has a row.
+        server.run_statement("""
+            CREATE TABLE suspension AS SELECT 1 AS value;
+            CREATE TABLE drops ();
+            CREATE FUNCTION record_drop() RETURNS event_trigger LANGUAGE plpgsql
+                AS 'BEGIN INSERT INTO drops DEFAULT VALUES; END';
+            CREATE FUNCTION suspend_commit() RETURNS trigger LANGUAGE plpgsql
+                AS 'BEGIN WHILE EXISTS (SELECT FROM suspension) LOOP PERFORM pg_sleep(0.01); END LOOP; RETURN NULL; END';
+            CREATE CONSTRAINT TRIGGER suspend_commit AFTER INSERT ON drops INITIALLY DEFERRED
+                FOR EACH ROW EXECUTE FUNCTION suspend_commit();
+            CREATE EVENT TRIGGER record_drop ON sql_drop EXECUTE FUNCTION record_drop()
+        """)
+        client.delete_job(job_id)
+        wait_until(lambda: server.run_statement("SELECT pid FROM pg_stat_activity WHERE wait_event = 'PgSleep'"))
+        with subprocess.Popen(["pg_dump", server.url], stdout=subprocess.DEVNULL) as dump:
+            waiting_query = (
+                "SELECT pid FROM pg_stat_activity WHERE application_name = 'pg_dump' AND wait_event = 'relation'"
+            )
+            wait_until(lambda: dump.poll() is not None or server.run_statement(waiting_query))
+            server.run_statement("DELETE FROM suspension")
+        assert dump.returncode == 0
