@@ -154,8 +154,10 @@ proto::RelayReply RelayJob::handle_call(const proto::RelayCall& call) {
   if (call.session_id() != 0 && call.session_id() != session_id_) {
     reply.mutable_log_gap()->set_log_size(static_cast<std::uint32_t>(log_.lock()->bytes.get_size()));
     const SessionMarks* marks = shared_states_.session_marks;
-    if (const auto bound = marks != nullptr ? marks->find_former_bound(call.session_id()) : std::nullopt)
-      reply.set_former_site_bytes(*bound);
+    if (const auto bound = marks != nullptr ? marks->find_former_bound(call.session_id()) : std::nullopt) {
+      reply.set_former_site_bytes(bound->size_bytes);
+      reply.set_former_raise_count(bound->raise_count);
+    }
   } else if (call.has_prepare()) {
     prepare_payload(call, reply);
     client_.report_traffic(call.prepare().known_site_bytes(), reply);

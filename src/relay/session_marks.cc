@@ -14,14 +14,16 @@ namespace {
 
 // A new session takes the oldest slot. The file has a fixed size, so a full disk does not fail a write.
 constexpr std::size_t kSlotCount = 128;
-constexpr std::uint64_t kFormatVersion = 1;
+constexpr std::uint64_t kFormatVersion = 2;
 
 struct Slot {
   [[nodiscard]] std::uint64_t compute_slot_checksum() const {
-    return compute_checksum(std::array{sequence_number, session_id, bound_bytes}, kFormatVersion);
+    return compute_checksum(std::array<std::uint64_t, 4>{sequence_number, raise_count, session_id, bound_bytes},
+                            kFormatVersion);
   }
 
-  std::uint64_t sequence_number = 0;
+  std::uint32_t sequence_number = 0;
+  std::uint32_t raise_count = 0;
   std::uint64_t session_id = 0;
   std::uint64_t bound_bytes = 0;
   std::uint64_t checksum = 0;
@@ -37,7 +39,7 @@ SessionMarks::SessionMarks(FileSystem& file_system, const std::filesystem::path&
     file_->read_at(0, {reinterpret_cast<char*>(slots.data()), sizeof(slots)});
     for (const Slot& slot : slots) {
       if (slot.checksum != slot.compute_slot_checksum()) continue;
-      former_bounds_[slot.session_id] = slot.bound_bytes;
+      former_bounds_[slot.session_id] = {slot.bound_bytes, slot.raise_count};
       last_sequence_number_ = std::max(last_sequence_number_.load(), slot.sequence_number);
     }
   });
@@ -51,9 +53,9 @@ void SessionMarks::run_operation(const std::function<void()>& operation) {
   }
 }
 
-void SessionMarks::write_bound(std::uint64_t sequence_number, std::uint64_t session_id, std::uint64_t bound_bytes,
+void SessionMarks::write_bound(std::uint32_t sequence_number, std::uint64_t session_id, const Bound& bound,
                                bool is_synced) {
-  Slot slot{sequence_number, session_id, bound_bytes};
+  Slot slot{sequence_number, bound.raise_count, session_id, bound.size_bytes};
   slot.checksum = slot.compute_slot_checksum();
   run_operation([&] {
     file_->write_at(sequence_number % kSlotCount * sizeof(Slot), view_bytes(std::span(&slot, 1)));
@@ -61,7 +63,7 @@ void SessionMarks::write_bound(std::uint64_t sequence_number, std::uint64_t sess
   });
 }
 
-std::optional<std::uint64_t> SessionMarks::find_former_bound(std::uint64_t session_id) const {
+std::optional<SessionMarks::Bound> SessionMarks::find_former_bound(std::uint64_t session_id) const {
   const auto entry = former_bounds_.find(session_id);
   return entry == former_bounds_.end() ? std::nullopt : std::optional(entry->second);
 }
@@ -70,17 +72,25 @@ SessionMarks::Mark::Mark(SessionMarks* marks, std::uint64_t session_id)
     : marks_(marks == nullptr || marks->has_failed_ ? nullptr : marks),
       session_id_(session_id),
       sequence_number_(marks_ == nullptr ? 0 : ++marks_->last_sequence_number_) {
-  if (marks_ != nullptr) marks_->write_bound(sequence_number_, session_id_, 0, /*is_synced=*/false);
+  if (marks_ != nullptr) marks_->write_bound(sequence_number_, session_id_, {}, /*is_synced=*/false);
 }
 
-void SessionMarks::Mark::cover_bytes(const std::function<std::uint64_t()>& get_size_bytes, std::uint64_t step_bytes) {
-  if (marks_ == nullptr) return;
-  const auto bound_bytes = bound_bytes_.lock();
+proto::MarkVersion SessionMarks::Mark::cover_bytes(const std::function<std::uint64_t()>& get_size_bytes,
+                                                   std::uint64_t step_bytes) {
+  if (marks_ == nullptr) return {};
+  const auto bound = bound_.lock();
   const std::uint64_t size_bytes = get_size_bytes();
   // A lower bound needs no sync: if it is lost, the earlier one holds.
-  if (const bool is_raised = size_bytes > *bound_bytes; is_raised || size_bytes + 2 * step_bytes < *bound_bytes)
-    marks_->write_bound(sequence_number_, session_id_, *bound_bytes = size_bytes + step_bytes, is_raised);
+  if (const bool is_raised = size_bytes > bound->size_bytes;
+      is_raised || size_bytes + 2 * step_bytes < bound->size_bytes) {
+    *bound = {size_bytes + step_bytes, bound->raise_count + (is_raised ? 1 : 0)};
+    marks_->write_bound(sequence_number_, session_id_, *bound, is_raised);
+  }
   if (has_failed()) throw Error(ErrorCode::kUnavailable, "the relay cannot write its directory");
+  proto::MarkVersion version;
+  version.set_session_id(session_id_);
+  version.set_raise_count(bound->raise_count);
+  return version;
 }
 
 }  // namespace coreset

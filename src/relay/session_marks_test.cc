@@ -25,7 +25,9 @@ TEST(SessionMarksTest, BoundSurvivesPowerLossAndFollowsTheBytesDown) {
     disk.simulate_crash(survival_probability);
 
     const SessionMarks restarted(disk, "/");
-    EXPECT_EQ(restarted.find_former_bound(7), (survival_probability == 1 ? 3000 : 5000) + kStepBytes);
+    EXPECT_EQ(restarted.find_former_bound(7).value().size_bytes,
+              (survival_probability == 1 ? 3000 : 5000) + kStepBytes);
+    EXPECT_EQ(restarted.find_former_bound(7).value().raise_count, 1);
     EXPECT_EQ(restarted.find_former_bound(8), std::nullopt);
   }
 }
@@ -36,7 +38,7 @@ TEST(SessionMarksTest, NewSessionsReplaceTheOldestAcrossRestarts) {
     SessionMarks marks(disk, "/");
     const SessionMarks::Mark mark(&marks, session_id);
   }
-  EXPECT_EQ(SessionMarks(disk, "/").find_former_bound(200), 0);
+  EXPECT_EQ(SessionMarks(disk, "/").find_former_bound(200).value().size_bytes, 0);
   EXPECT_EQ(SessionMarks(disk, "/").find_former_bound(100), std::nullopt);
 }
 

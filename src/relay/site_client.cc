@@ -24,6 +24,8 @@ constexpr std::size_t kMaxReasonSize = 600;
 constexpr Milliseconds kProbePollInterval{10};
 // A request that uses all of its byte limit syncs the mark so many times.
 constexpr std::uint64_t kMarkStepCount = 32;
+// Fits the reservation for a reply. Each site reports only its latest few.
+constexpr std::size_t kMaxReportedMarkCount = 32;
 constexpr std::uint64_t kMinReducedReplyBytes = 256 << 10;
 
 struct TaskOutcome {
@@ -74,12 +76,12 @@ void SiteClient::add_holders(const proto::SiteHolders& holders) {
   state_.lock()->sites[holders.site()].late_holders.insert_range(holders.holders());
 }
 
-void SiteClient::update_mark(const SiteAccess& access) {
-  if (mark_ == nullptr) return;
-  mark_->cover_bytes([this] { return state_.lock()->committed_bytes; }, access.byte_limit / kMarkStepCount);
+proto::MarkVersion SiteClient::update_mark(const SiteAccess& access) {
+  if (mark_ == nullptr) return {};
+  return mark_->cover_bytes([this] { return state_.lock()->committed_bytes; }, access.byte_limit / kMarkStepCount);
 }
 
-std::string SiteClient::exchange_bytes(const HolderCall& call, const std::string& request) {
+std::string SiteClient::exchange_bytes(const HolderCall& call, std::string request) {
   const std::uint64_t reserved_bytes = compute_call_byte_bound(request.size() + call.options.max_reply_bytes);
   const Milliseconds start_time = runtime_.get_monotonic_time();
   auto state = state_.lock();
@@ -104,7 +106,10 @@ std::string SiteClient::exchange_bytes(const HolderCall& call, const std::string
     state->is_upper_bound |= is_count_upper_bound(bytes, lost_bytes);
   };
   try {
-    update_mark(call.access);
+    // Concatenated messages are merged.
+    proto::SiteRequest addition;
+    *addition.mutable_mark() = update_mark(call.access);
+    request += addition.SerializeAsString();
     std::string reply = transport_.call(call.holder, request, call.options, bytes);
     state.lock();
     settle_call(0);
@@ -144,6 +149,10 @@ std::string SiteClient::call_holder(HolderCall call, proto::SiteRequest request)
     state.unlock();
     auto reply = parse_message<proto::SiteReply>(exchange_bytes(call, request.SerializeAsString()));
     state.lock();
+    for (const proto::MarkVersion& mark : reply.witnessed_marks()) {
+      std::uint32_t& raise_count = state->witnessed_raise_counts[mark.session_id()];
+      raise_count = std::max(raise_count, mark.raise_count());
+    }
     holder.withheld_bytes = std::min(reply.payload_size_bytes(), max_reply_bytes);
     if (reply.has_log_gap()) {
       holder.get_log(call.access).record_gap(reply.log_gap());
@@ -364,6 +373,12 @@ void SiteClient::complete_tasks(const SiteAccess& access, std::vector<std::size_
 void SiteClient::report_traffic(std::uint64_t known_site_bytes, proto::RelayReply& reply) const {
   const auto state = state_.lock();
   reply.set_committed_site_bytes(state->committed_bytes);
+  for (const auto& [session_id, raise_count] :
+       state->witnessed_raise_counts | std::views::take(kMaxReportedMarkCount)) {
+    proto::MarkVersion& mark = *reply.add_witnessed_marks();
+    mark.set_session_id(session_id);
+    mark.set_raise_count(raise_count);
+  }
   std::uint64_t site_bytes = 0;
   for (const auto& [step, bytes] : state->step_bytes) site_bytes += bytes.sent + bytes.received;
   if (site_bytes == known_site_bytes) return;

@@ -81,7 +81,7 @@ class SiteClient {
   // Denies further site calls to the requests before `key`.
   void revoke_access_before(CallKey key) { state_.lock()->first_open_key = key; }
 
-  // Sets committed_site_bytes, and site_traffic unless its bytes sum to `known_site_bytes`.
+  // Sets committed_site_bytes, witnessed_marks, and site_traffic unless its bytes sum to `known_site_bytes`.
   void report_traffic(std::uint64_t known_site_bytes, proto::RelayReply& reply) const;
 
   // Fails current and later calls with kCancelled.
@@ -125,7 +125,8 @@ class SiteClient {
     std::map<std::string, std::map<std::string, proto::SiteTime>> site_times;  // By step and site.
     std::uint64_t committed_bytes = 0;  // The sum of step_bytes and the open calls' reservations.
     bool is_upper_bound = false;
-    std::multiset<std::string> called_holders;  // One entry per open call.
+    std::map<std::uint64_t, std::uint32_t> witnessed_raise_counts;  // By session_id.
+    std::multiset<std::string> called_holders;                      // One entry per open call.
     std::uint64_t reply_count = 0;
     std::map<std::string, std::atomic<Milliseconds>> receive_times;  // By node that holds a replicated site.
     Milliseconds congestion_time{};  // When most of the called ones were last found silent.
@@ -146,9 +147,9 @@ class SiteClient {
   [[nodiscard]] bool is_holder_silent(const std::string& holder, Milliseconds call_time);
   void record_recovery(const SiteAccess& access);
   void report_recovery(const SiteAccess& access);
-  void update_mark(const SiteAccess& access);
+  proto::MarkVersion update_mark(const SiteAccess& access);
   std::string call_holder(HolderCall call, proto::SiteRequest request);
-  std::string exchange_bytes(const HolderCall& call, const std::string& request);
+  std::string exchange_bytes(const HolderCall& call, std::string request);
 
   std::string job_id_;
   Transport& transport_;

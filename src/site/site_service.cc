@@ -9,6 +9,7 @@
 #include "rpc/request_log.h"
 #include "rpc/session_table.h"
 #include "site/copy_handler.h"
+#include "site/mark_witness.h"
 #include "site/operation_runner.h"
 #include "site/site_session.h"
 
@@ -168,6 +169,7 @@ struct SiteService::State {
   CopyHandler copies;
   SessionTable<JobSessions> sessions;
   EntryCache entry_cache{std::size_t{16} << 20};
+  MarkWitness witness;
 };
 
 SiteService::SiteService(SegmentStore& store, Runtime& runtime, CatalogClientFactory open_catalog,
@@ -187,7 +189,11 @@ void SiteService::expire_sessions() {
 
 std::string SiteService::handle_request(std::string_view request) {
   return wait_on_error(ErrorCode::kResourceExhausted, [&] {
-    return state_->dispatch_request(parse_message<proto::SiteRequest>(request)).SerializeAsString();
+    const auto message = parse_message<proto::SiteRequest>(request);
+    const proto::SiteReply marks = state_->witness.exchange_marks(message);
+    proto::SiteReply reply = state_->dispatch_request(message);
+    reply.MergeFrom(marks);
+    return reply.SerializeAsString();
   });
 }
 

@@ -98,7 +98,13 @@ void ByteLedger::State::add_accounts(const proto::Region& region) {
 void ByteLedger::State::replace_session(Account& account, const proto::RelayReply& reply) {
   account.charged.site = account.get_reserved().site;
   if (reply.has_former_site_bytes()) {
-    account.charged.site = std::clamp(reply.former_site_bytes(), account.confirmed.site, account.charged.site);
+    const std::uint64_t bound_bytes =
+        std::clamp(reply.former_site_bytes(), account.confirmed.site, account.charged.site);
+    proto::SessionWaiver& waiver = waivers[account.stored.session_id()];
+    waiver.set_relay(account.stored.relay());
+    waiver.set_waived_bytes(account.charged.site - bound_bytes);
+    waiver.set_reported_raise_count(reply.former_raise_count());
+    account.charged.site = bound_bytes;
   } else if (account.charged.site > account.confirmed.site) {
     site_allowances[account.stored.region()] /= 2;
   }
@@ -110,6 +116,23 @@ void ByteLedger::State::replace_session(Account& account, const proto::RelayRepl
   account.stored.clear_session_traffic();
   account.confirmed = account.charged = {.link = account.confirmed.link};
   account.durable = {};
+}
+
+bool ByteLedger::State::revoke_stale_waivers(const proto::RelayReply& reply) {
+  for (const proto::MarkVersion& mark : reply.witnessed_marks()) {
+    proto::SessionWaiver& waiver = waivers[mark.session_id()];
+    waiver.set_witnessed_raise_count(std::max(waiver.witnessed_raise_count(), mark.raise_count()));
+  }
+  bool has_revoked = false;
+  for (auto& [session_id, waiver] : waivers) {
+    if (waiver.waived_bytes() == 0 || waiver.witnessed_raise_count() <= waiver.reported_raise_count()) continue;
+    const Account& account = accounts.at(waiver.relay());
+    add_link_bytes(links, account, true, kUnconfirmedStep, {.received = waiver.waived_bytes()});
+    site_allowances[account.stored.region()] /= 2;
+    waiver.clear_waived_bytes();
+    is_upper_bound = has_revoked = true;
+  }
+  return has_revoked;
 }
 
 ByteLedger::ByteLedger(const proto::JobSpecification& specification, JobContext& context, Runtime& runtime)
@@ -178,6 +201,7 @@ void ByteLedger::set_budget(const ByteBudget& budget, const proto::VersionList& 
   state->last_call_number = stored.load_count() << 32;
   state->is_upper_bound = stored.is_upper_bound();
   state->former_sessions = stored.former_sessions();
+  state->waivers.insert(stored.waivers().begin(), stored.waivers().end());
   for (const proto::LinkBytes& link : stored.links())
     state->links[{link.region(), link.is_site_link(), link.step(), link.is_cross_region()}] = link;
   for (const proto::RelayAccount& copy : stored.accounts()) {
@@ -205,6 +229,19 @@ std::uint64_t ByteLedger::get_site_allowance(const std::string& region) const {
   return state_.lock()->site_allowances.at(region);
 }
 
+Error ByteLedger::make_budget_error(const State& state, std::uint64_t required_bytes) const {
+  const ByteBudget sums = state.sum_bytes(false);
+  return {ErrorCode::kResourceExhausted,
+          "job_id={} stopped at its byte budget: required_bytes={} with total={} of {} and cross_region={} of {} "
+          "sent or unconfirmed; repair the failing nodes or links and submit the job again",
+          specification_.job_id(),
+          required_bytes,
+          sums.total,
+          state.budget.total,
+          sums.cross_region,
+          state.budget.cross_region};
+}
+
 std::optional<ByteReservation> ByteLedger::reserve_bytes(const std::string& relay, const ByteDemand& demand) {
   auto state = state_.lock();
   Account& account = state->accounts.at(relay);
@@ -222,13 +259,8 @@ std::optional<ByteReservation> ByteLedger::reserve_bytes(const std::string& rela
   const std::uint64_t required_link_bytes = demand.link_bytes + min_payload_bytes;
   const std::uint64_t required_bytes = required_link_bytes + subtract_saturating(min_site_bytes, granted_bytes);
   if (required_bytes > free_bytes.total || required_link_bytes > free_link_bytes) {
-    const ByteBudget sums = state->sum_bytes(false);
-    if (state->sum_bytes(true).total > sums.total) return std::nullopt;
-    throw Error(ErrorCode::kResourceExhausted,
-                "job_id={} stopped at its byte budget: required_bytes={} with total={} of {} and cross_region={} of {} "
-                "sent or unconfirmed; repair the failing nodes or links and submit the job again",
-                specification_.job_id(), required_bytes, sums.total, state->budget.total, sums.cross_region,
-                state->budget.cross_region);
+    if (state->sum_bytes(true).total > state->sum_bytes(false).total) return std::nullopt;
+    throw make_budget_error(*state, required_bytes);
   }
   // Concurrent calls need their share of what remains. A call that gets too little is followed by another.
   const std::uint64_t spare_bytes = free_bytes.total - required_bytes;
@@ -323,6 +355,8 @@ void ByteLedger::settle_call(const ByteReservation& reservation, const std::stri
       account.charged.site = std::min(account.charged.site, reply.committed_site_bytes());
   }
   account.charged.site = std::max(account.charged.site, account.confirmed.site);
+  if (state->revoke_stale_waivers(reply) && state->sum_bytes(false).total > state->budget.total)
+    throw make_budget_error(*state, 0);
 }
 
 void ByteLedger::store_marks(bool has_headroom) {
@@ -332,6 +366,7 @@ void ByteLedger::store_marks(bool has_headroom) {
   stored.set_is_upper_bound(state->is_upper_bound);
   stored.set_load_count(state->load_count);
   *stored.mutable_former_sessions() = state->former_sessions;
+  stored.mutable_waivers()->insert(state->waivers.begin(), state->waivers.end());
   for (const auto& [key, link] : state->links) *stored.add_links() = link;
   // A crash turns the headroom into charged bytes, so all of it takes at most half of what remains.
   const ByteBudget free_bytes = has_headroom ? state->get_free_bytes() : ByteBudget{};

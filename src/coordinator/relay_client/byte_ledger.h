@@ -9,6 +9,7 @@
 #include <tuple>
 
 #include "algorithm/budget/budget.h"
+#include "base/error.h"
 #include "base/guarded.h"
 #include "base/runtime.h"
 #include "coordinator/relay_client/job_context.h"
@@ -58,6 +59,7 @@ struct CallOutcome {
 // Invariant: each relay has a stored high-water mark that covers all bytes sent or reserved, and the marks fit the
 // budget. The payload and site bytes of an unanswered call, or of a mark after a crash, stay charged until the same
 // session has revoked that call and reported its own counts, or the restarted relay has reported that session's bound.
+// They are charged again if a site has seen a later version of that bound.
 class ByteLedger {
  public:
   // The references must outlive the ledger.
@@ -75,7 +77,7 @@ class ByteLedger {
   // returns nothing while other reservations are open, and otherwise throws kResourceExhausted.
   [[nodiscard]] std::optional<ByteReservation> reserve_bytes(const std::string& relay, const ByteDemand& demand);
 
-  // Replaces `reservation` with the call's bytes.
+  // Replaces `reservation` with the call's bytes. Throws kResourceExhausted if the reply reveals bytes over the budget.
   void settle_call(const ByteReservation& reservation, const std::string& step, const CallOutcome& outcome);
 
   // Stores the exact counts, if no reservation is open.
@@ -119,6 +121,8 @@ class ByteLedger {
   struct State {
     void add_accounts(const proto::Region& region);
     void replace_session(Account& account, const proto::RelayReply& reply);
+    // Charges what was waived for bounds that sites have shown to be stale. Returns whether there was any.
+    bool revoke_stale_waivers(const proto::RelayReply& reply);
     [[nodiscard]] ByteBudget sum_bytes(bool includes_reservations) const;
     [[nodiscard]] ByteBudget get_free_bytes() const;
 
@@ -129,6 +133,7 @@ class ByteLedger {
     std::map<std::string, Account> accounts;
     LinkTable links;  // Without the current sessions' site traffic and unanswered payloads.
     proto::SiteTraffic former_sessions;
+    std::map<std::uint64_t, proto::SessionWaiver> waivers;  // By session_id.
     bool is_upper_bound = false;
     bool is_renewing = false;
     std::shared_future<void> renewal_task;
@@ -138,6 +143,7 @@ class ByteLedger {
                              const ByteCount& bytes);
   static void add_session_bytes(LinkTable& links, const Account& account);
   [[nodiscard]] static bool is_covered(const ByteMark& bytes, const ByteMark& mark);
+  [[nodiscard]] Error make_budget_error(const State& state, std::uint64_t required_bytes) const;
   void start_renewal(State& state);
   // Requires store_mutex_.
   void store_marks(bool has_headroom);

@@ -119,6 +119,31 @@ TEST_F(ByteLedgerTest, RestartedRelayReplacesTheChargeOfItsLostSessionWithItsBou
   expect_total_near(6 * kMegabyte);
 }
 
+TEST_F(ByteLedgerTest, LostSessionIsChargedInFullIfASiteHasSeenALaterBound) {
+  const auto report_witness = [&](std::uint32_t raise_count) {
+    proto::RelayReply reply;
+    reply.set_session_id(2);
+    reply.add_witnessed_marks()->set_session_id(1);
+    reply.mutable_witnessed_marks(0)->set_raise_count(raise_count);
+    ledger_->settle_call(reserve_site_bytes(0), "sample", {.reply = &reply});
+  };
+  open_session(1);
+  lose_reply(reserve_site_bytes(30 * kMegabyte));
+  proto::RelayReply reply;
+  reply.set_session_id(2);
+  reply.set_former_site_bytes(6 * kMegabyte);
+  reply.set_former_raise_count(3);
+  ledger_->settle_call(reserve_site_bytes(0), "sample", {.reply = &reply});
+  report_witness(3);
+  expect_total_near(6 * kMegabyte);
+
+  ledger_->flush();
+  restart_ledger();
+  report_witness(4);
+  report_witness(5);
+  expect_total_near(30 * kMegabyte);
+}
+
 TEST_F(ByteLedgerTest, ReservationOpenAtCrashStaysCharged) {
   open_session(1);
   std::ignore = ledger_->reserve_bytes("remote", {.link_bytes = 2 * kMegabyte, .site_bytes = 30 * kMegabyte});
