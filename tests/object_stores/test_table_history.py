@@ -119,6 +119,19 @@ def test_a_retry_undoes_no_later_removal_at_a_site_where_it_failed(table, tmp_pa
     assert table.count_rows() == [80, 80]
 
 
+def test_a_retry_keeps_a_replacement_that_followed_an_earlier_snapshot(table, tmp_path):
+    table.append_days((0, 1), (1, 1))
+    table.append_days((0, 2), (1, 2))
+    table.ingest_version(1, excluded_sites=table.sites[1:])
+    table.ingest_version(0, excluded_sites=table.sites[:1])
+    (tmp_path / "empty").mkdir()
+    options = {"replace": True, "allow_empty": True, "id_column": "shopper"}
+    coreset.ingest_rows(tmp_path / "empty", site=table.sites[1], config_path=table.config_path, **options)
+    with pytest.raises(coreset.ConflictError, match="superseded"):
+        table.ingest_version(1)
+    assert table.count_rows() == [80, 0]
+
+
 def test_exchanged_rows_are_ingested_after_the_steps_that_the_error_advises(table):
     def write_snapshot(*first_ids):
         days = [

@@ -38,8 +38,9 @@ bool has_later_removal(const DatasetCatalog& dataset, const CommandInput& input,
   if (std::any_of(dataset.commands.upper_bound(first_index), dataset.commands.end(), is_removal)) return true;
   // touch_all_index is also set by a site's return, which removes no rows, and by table calls, which is_superseded
   // orders.
-  return input.site.touch_all_index > first_index && !dataset.commands.contains(input.site.touch_all_index) &&
-         dataset.table_history.find_first_index(input.context.site, input.site.table.selection()) < first_index;
+  return input.site.touch_all_index >
+             std::max(first_index, dataset.table_history.find_last_index(input.context.site)) &&
+         !dataset.commands.contains(input.site.touch_all_index);
 }
 
 // A call counts from its first commit on, also at a site that it did not reach and where its key is therefore new.
