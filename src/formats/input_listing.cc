@@ -110,6 +110,22 @@ void check_write_is_committed(const fs::path& directory, std::span<const fs::pat
   }
 }
 
+// Spark leaves a part without bytes for a task without rows, but so does a writer that has yet to flush. An object is
+// visible only when it is complete.
+void check_parts_are_flushed(const fs::path& directory, std::span<const fs::path> files) {
+  if (is_object_uri(directory)) return;
+  for (const fs::path& path : files) {
+    if (!matches_pattern(path, "part-*") || !is_empty_input(path)) continue;
+    // A copy of the directory has other modification times.
+    const auto is_marker = [](const fs::path& entry) { return matches_pattern(entry, "_@(SUCCESS|committed_*)"); };
+    const auto has_marker = [&](const fs::path& table) { return has_success_marker(table, {&path, 1}); };
+    if (std::ranges::none_of(list_table_roots(directory), has_marker) &&
+        std::ranges::none_of(list_input_children(directory), is_marker)) {
+      refuse_unfinished_write(directory, "_SUCCESS file", path);
+    }
+  }
+}
+
 DirectoryListing list_entries(const fs::path& directory) {
   const std::vector<fs::path> children = list_input_children(directory);
   check_directory_is_not_table(directory);
@@ -131,15 +147,28 @@ DirectoryListing list_entries(const fs::path& directory) {
     }
   }
   check_write_is_committed(directory, listing.files);
+  check_parts_are_flushed(directory, listing.files);
   std::ranges::sort(listing.directories, precedes_naturally, &fs::path::native);
   std::ranges::sort(listing.files, precedes_naturally, &fs::path::native);
   return listing;
 }
 
-void check_has_no_staging_directory(const fs::path& root, const fs::path& directory) {
+// Adds the names of the KEY=VALUE directories below `directory`, without those inside others.
+void add_partition_directories(const fs::path& directory, std::set<std::string>& names) {
   for (const fs::path& path : list_readable_children(directory)) {
-    if (matches_pattern(path, kStagingDirectoryPattern) && !is_empty_input(path))
-      refuse_unfinished_write(root, "committed rows", path);
+    if (!is_input_directory(path) || is_input_link(path)) continue;
+    matches_pattern(path, "*=*") ? void(names.insert(path.filename())) : add_partition_directories(path, names);
+  }
+}
+
+// A write creates its table's directory `partition` only when it commits. So if that exists, a write that has staged
+// only other partitions does not concern it.
+void check_has_no_staging_directory(const fs::path& root, const fs::path& directory, const fs::path& partition = {}) {
+  for (const fs::path& path : list_readable_children(directory)) {
+    if (!matches_pattern(path, kStagingDirectoryPattern) || is_empty_input(path)) continue;
+    std::set<std::string> staged_names;
+    if (!partition.empty()) add_partition_directories(path, staged_names);
+    if (staged_names.empty() || staged_names.contains(partition)) refuse_unfinished_write(root, "committed rows", path);
   }
 }
 
@@ -171,9 +200,15 @@ void check_has_no_open_file(const fs::path& root, const fs::path& directory) {
 void check_empty_input_is_finished(const fs::path& root, std::span<const fs::path> files, const RowPredicate& has_rows,
                                    std::set<fs::path>& finished_tables) {
   try {
+    fs::path partition;
     for (const fs::path& table : list_table_roots(root)) {
-      if (!finished_tables.contains(table)) check_has_no_staging_directory(root, table);
-      finished_tables.insert(table);
+      const auto is_staging = [](const fs::path& path) { return matches_pattern(path, kStagingDirectoryPattern); };
+      if (!finished_tables.contains(table) && std::ranges::any_of(list_readable_children(table), is_staging)) {
+        check_has_no_staging_directory(root, table, partition);
+      } else {
+        finished_tables.insert(table);
+      }
+      partition = table.filename();
     }
     check_has_no_open_file(root, root);
   } catch (const std::exception&) {

@@ -31,7 +31,6 @@ def test_drop_before_accepts_hours_whose_digits_resemble_a_year(fleet):
     assert fleet.list_partition_names()[0] == names[2:]
 
 
-@pytest.mark.xfail(strict=True, raises=coreset.UnavailableError, reason="any staged day counts against an empty one")
 def test_finished_day_without_rows_does_not_block_a_later_day(fleet, tmp_path):
     directory = tmp_path / "table"
     path = write_table(directory / "dt=1/part-0.parquet", embedding=make_rows(10).tolist())

@@ -168,13 +168,15 @@ def test_part_without_rows_hides_no_unfinished_write(fleet, tmp_path, name):
     assert fleet.list_partition_names() == [["2"], [], []]
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="Spark also finishes empty parts")
 def test_csv_part_that_has_no_bytes_yet_is_awaited(fleet, tmp_path):
     (directory := tmp_path / "dt=2").mkdir()
     (directory / "part-0.csv").write_text("x,y\n1.5,2.5\n")
     (directory / "part-1.csv").touch()
     with pytest.raises(coreset.UnavailableError):
         fleet.ingest_rows(fleet.A, directory)
+    (directory / "_SUCCESS").touch()
+    os.utime(directory / "_SUCCESS", (0, 0))
+    assert fleet.ingest_rows(fleet.A, directory)["added_row_count"] == 1
 
 
 def test_day_that_exists_only_in_the_staging_directory_is_retryable(fleet, tmp_path):

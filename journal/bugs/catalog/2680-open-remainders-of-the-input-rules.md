@@ -4,5 +4,4 @@
 
 | Case | Cause |
 |---|---|
-| A finished day without rows blocks its table's ingest while another day is staged | The table's staging directory counts against every empty day, whatever it stages. This came with [2511](../input/2511-unfinished-day-was-empty.md) |
 | Appends that are compacted into two files count twice beside a new file | Single files and the whole input are compared with stored runs, but no run of input files |
