@@ -167,8 +167,8 @@ def test_dump_succeeds_if_it_starts_while_a_drop_commits(tmp_path):
             CREATE TABLE drops ();
             CREATE FUNCTION record_drop() RETURNS event_trigger LANGUAGE plpgsql
                 AS 'BEGIN INSERT INTO drops DEFAULT VALUES; END';
-            CREATE FUNCTION suspend_commit() RETURNS trigger LANGUAGE plpgsql
-                AS 'BEGIN WHILE EXISTS (SELECT FROM suspension) LOOP PERFORM pg_sleep(0.01); END LOOP; RETURN NULL; END';
+            CREATE FUNCTION suspend_commit() RETURNS trigger LANGUAGE plpgsql AS
+                'BEGIN WHILE EXISTS (SELECT FROM suspension) LOOP PERFORM pg_sleep(0.01); END LOOP; RETURN NULL; END';
             CREATE CONSTRAINT TRIGGER suspend_commit AFTER INSERT ON drops INITIALLY DEFERRED
                 FOR EACH ROW EXECUTE FUNCTION suspend_commit();
             CREATE EVENT TRIGGER record_drop ON sql_drop EXECUTE FUNCTION record_drop()
