@@ -9,6 +9,7 @@ from numpy.typing import NDArray
 class ReaderOptions:
     feature_columns: list[str]
     default_feature_columns: list[str]
+    model_tensor_layout: str | None
     ignore_columns: list[str]
     id_column: str
     weight_column: str
@@ -17,6 +18,7 @@ class ReaderOptions:
 class RowReader:
     feature_names: list[str]
     vector_column: str
+    tensor_layout: str
     skipped_row_count: int
     def describe_skipped_row(self) -> str: ...
     def read_rows(
@@ -36,7 +38,9 @@ class Model:
     transform: ColumnTransform
     feature_names: list[str]
     vector_column: str
+    tensor_layout: str
     job_id: str
+    def find_tensor_layout(self) -> str | None: ...
     def list_feature_columns(self) -> list[str]: ...
 
 class FitOptions:

@@ -308,7 +308,9 @@ class Report(JobSummary, JobResult):
     versions: list[ReportVersion]
     feature_names: list[str]
     vector_column: str | None
+    tensor_layout: str | None
     id_type: str | None
+    id_format: str | None
     cluster_sizes: list[float]
     parent_ids: list[int] | None
     feature_mean: list[float] | None

@@ -63,6 +63,7 @@ def describe_model(model: _native.Model) -> dict[str, Any]:
         "feature_scale": transform.scales or None,
         "feature_names": model.feature_names,
         "vector_column": model.vector_column or None,
+        "tensor_layout": model.tensor_layout or None,
     }
 
 
@@ -333,6 +334,7 @@ class CoresetKMeans(ClassNamePrefixFeaturesOutMixin, TransformerMixin, ClusterMi
             output = run_local_job(rows, flags, self.show_progress, weights=weights, initial_model=initial_model).output
         output.report["feature_names"] = source.feature_names
         output.report["vector_column"] = source.vector_column or None
+        output.report["tensor_layout"] = source.tensor_layout or None
         if not allow_precision_loss:
             check_integer_rounding(chunk, output.report)
         self._store_output(output)
@@ -415,6 +417,7 @@ class CoresetKMeans(ClassNamePrefixFeaturesOutMixin, TransformerMixin, ClusterMi
         model.transform.skips_zero_vectors = self.report_["parameters"]["skip_zero_vectors"]
         model.feature_names = list(getattr(self, "feature_names_in_", []))
         model.vector_column = self.report_.get("vector_column") or ""
+        model.tensor_layout = self.report_.get("tensor_layout") or ""
         model.job_id = self.job_id_ or ""
         if not hasattr(self, "_predictor") or not self._predictor.has_model(model):
             self._predictor = Predictor(model)

@@ -80,14 +80,14 @@ def convert_sample_weight(sample_weight: ArrayLike) -> NDArray[np.float64]:
 
 
 class MemoryInput:
-    """A table is read once, by the rules for files. `default_feature_columns` are those of a model."""
+    """A table is read once, by the rules for files. Its features must be those of `model`."""
 
     def __init__(
         self,
         source: Any,
         options: ReaderOptions,
         sample_weight: ArrayLike | None = None,
-        default_feature_columns: Sequence[str] = (),
+        model: _native.Model | None = None,
     ) -> None:
         check_reader_options(options)
         given_options = {name for name, value in options.items() if value is not None}
@@ -96,7 +96,7 @@ class MemoryInput:
         self._sample_weight = None if sample_weight is None else convert_sample_weight(sample_weight)
         self._source: Chunk | _native.RowReader
         self.feature_names: list[str] = []
-        self.vector_column = ""
+        self.vector_column = self.tensor_layout = ""
         if not is_table(source):
             if table_options := given_options - {"allow_precision_loss"}:
                 raise InvalidArgumentError(f"{sorted(table_options)} apply to files and tables, but X is an array")
@@ -106,16 +106,19 @@ class MemoryInput:
             raise InvalidArgumentError(f"{sorted(csv_options)} apply to CSV files, but X is a table")
         native_options = _native.ReaderOptions()
         native_options.feature_columns = list_column_names(options.get("feature_columns"))
-        native_options.default_feature_columns = list(default_feature_columns)
+        if model is not None:
+            native_options.default_feature_columns = model.list_feature_columns()
+            native_options.model_tensor_layout = model.find_tensor_layout()
         native_options.ignore_columns = list_column_names(options.get("ignore_columns"))
         native_options.id_column = str(options["id_column"]) if "id_column" in given_options else ""
         native_options.weight_column = str(options["weight_column"]) if "weight_column" in given_options else ""
         native_options.skip_invalid_rows = check_boolean("skip_invalid_rows", options.get("skip_invalid_rows"))
         self._source = _native.open_arrow_stream(
-            export_arrow_stream(source, *default_feature_columns[:1]), native_options
+            export_arrow_stream(source, *native_options.default_feature_columns[:1]), native_options
         )
         self.feature_names = self._source.feature_names
         self.vector_column = self._source.vector_column
+        self.tensor_layout = self._source.tensor_layout
 
     def read_chunks(self) -> Iterator[Chunk]:
         """Yields at least one chunk, and no empty one."""

@@ -23,7 +23,6 @@ class Predictor:
     def __init__(self, model: _native.Model) -> None:
         self._native = _native.Predictor(model)
         self._dimension = model.centers.shape[1]
-        self._feature_columns = model.list_feature_columns()
 
     def has_model(self, model: _native.Model) -> bool:
         return self._native.model == model
@@ -34,7 +33,7 @@ class Predictor:
     def read_chunks(
         self, source: Any, options: ReaderOptions, sample_weight: ArrayLike | None = None
     ) -> Iterator[Chunk]:
-        for chunk in MemoryInput(source, options, sample_weight, self._feature_columns).read_chunks():
+        for chunk in MemoryInput(source, options, sample_weight, self._native.model).read_chunks():
             if chunk.rows.shape[1] != self._dimension:
                 # scikit-learn's wording, which its estimator checks require.
                 raise InvalidArgumentError(

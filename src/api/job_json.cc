@@ -8,6 +8,7 @@
 #include "algorithm/plan/job_plan.h"
 #include "algorithm/segments/segment_matching.h"
 #include "api/job_parameters.h"
+#include "base/source_format.h"
 #include "features/column_transform.h"
 #include "formats/row_reader.h"
 #include "job_store/job_store.h"
@@ -265,6 +266,8 @@ Json encode_report(const proto::JobRecord& record) {
   report["format_version"] = 1;
   report["versions"] = encode_array(record.versions().versions(), encode_site_version);
   report["feature_names"] = encode_array(record.schema().feature_names(), std::identity());
+  report["tensor_layout"] = encode_name(record.schema().tensor_layout());
+  report["id_format"] = encode_name(record.schema().id_format());
   report["vector_column"] = encode_name(record.schema().vector_column());
   const auto id_type = static_cast<IdType>(record.schema().id_type());
   report["id_type"] = id_type == IdType::kNone ? Json() : Json(id_type == IdType::kInteger ? "integer" : "string");

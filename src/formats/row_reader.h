@@ -32,6 +32,8 @@ struct ReaderOptions {
   // A model's features. They replace `feature_columns` if that is empty or has "*", and the file names its columns.
   // Features of these names are put in this order.
   std::vector<std::string> default_feature_columns;
+  // The tensor layout of a model that has a vector column.
+  std::optional<std::string> model_tensor_layout;
   std::vector<std::string> ignored_columns;
   std::string id_column;
   // A numeric column. A row whose weight is not positive and within the range of float32 is invalid.
@@ -106,6 +108,11 @@ class RowReader {
   [[nodiscard]] virtual std::string get_vector_column_name() const { return {}; }
   // The logical shape of that column's tensors and any names of their dimensions; see base/tensor_layout.h.
   [[nodiscard]] virtual std::string get_tensor_layout() const { return {}; }
+  // Whether the tensors are stored in another order than their logical one.
+  [[nodiscard]] virtual bool is_tensor_permuted() const { return false; }
+  // See base/source_format.h.
+  [[nodiscard]] virtual std::string get_id_format() const { return {}; }
+  [[nodiscard]] virtual std::string get_column_order() const { return {}; }
 
   // Replaces `batch` with at least one row, about 256 KiB in all, and reuses its memory. Returns false at the end.
   virtual bool read_batch(RowBatch& batch) = 0;

@@ -46,6 +46,7 @@ Model decode_model(std::string_view bytes) {
                             .skips_zero_vectors = document.at("skip_zero_vectors")},
               .feature_names = document.at("feature_names"),
               .vector_column = document.at("vector_column"),
+              .tensor_layout = document.value("tensor_layout", ""),
               .job_id = document.at("job_id")};
   check_model(model);
   return model;
@@ -73,18 +74,19 @@ void check_model(const Model& model) {
 void write_model(const std::filesystem::path& path, const Model& model) {
   check_model(model);
   const std::string_view centers = view_bytes(model.centers.get_view().get_values());
+  Document document = {{"format_version", kFormatVersion},
+                       {"dimension", model.centers.get_dimension()},
+                       {"centers", Document::binary(std::vector<std::uint8_t>(centers.begin(), centers.end()))},
+                       {"feature_mean", model.transform.means},
+                       {"feature_scale", model.transform.scales},
+                       {"metric", model.transform.is_cosine ? "cosine" : "euclidean"},
+                       {"skip_zero_vectors", model.transform.skips_zero_vectors},
+                       {"feature_names", model.feature_names},
+                       {"vector_column", model.vector_column},
+                       {"job_id", model.job_id}};
+  if (!model.tensor_layout.empty()) document["tensor_layout"] = model.tensor_layout;
   std::string body;
-  Document::to_cbor({{"format_version", kFormatVersion},
-                     {"dimension", model.centers.get_dimension()},
-                     {"centers", Document::binary(std::vector<std::uint8_t>(centers.begin(), centers.end()))},
-                     {"feature_mean", model.transform.means},
-                     {"feature_scale", model.transform.scales},
-                     {"metric", model.transform.is_cosine ? "cosine" : "euclidean"},
-                     {"skip_zero_vectors", model.transform.skips_zero_vectors},
-                     {"feature_names", model.feature_names},
-                     {"vector_column", model.vector_column},
-                     {"job_id", model.job_id}},
-                    body);
+  Document::to_cbor(document, body);
   OutputFile file(path);
   file.append_bytes(kMagic);
   file.append_bytes(body);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -20,11 +21,17 @@ struct Model {
   // One name per coordinate, or the name of the vector column, or neither.
   std::vector<std::string> feature_names;
   std::string vector_column;
-  std::string job_id;  // Empty if no job computed the centers.
+  std::string tensor_layout;  // Of the vector column; see base/tensor_layout.h.
+  std::string job_id;         // Empty if no job computed the centers.
 
   // Returns the value for ReaderOptions::default_feature_columns.
   [[nodiscard]] std::vector<std::string> list_feature_columns() const {
     return vector_column.empty() ? feature_names : std::vector{vector_column};
+  }
+
+  // Returns the value for ReaderOptions::model_tensor_layout.
+  [[nodiscard]] std::optional<std::string> find_tensor_layout() const {
+    return vector_column.empty() ? std::nullopt : std::optional(tensor_layout);
   }
 
   bool operator==(const Model&) const = default;

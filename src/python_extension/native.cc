@@ -14,6 +14,7 @@
 #include <map>
 
 #include "base/feature_names.h"
+#include "base/source_format.h"
 #include "base/task_context.h"
 #include "features/rounding_error.h"
 #include "formats/input_listing.h"
@@ -114,13 +115,22 @@ void translate_error(const std::exception_ptr& exception, void* /*payload*/) {
   }
 }
 
-nb::object convert_ids(const std::vector<std::string>& ids, IdType type) {
-  if (type == IdType::kNone) return nb::none();
-  if (type == IdType::kString) return nb::module_::import_("numpy").attr("array")(ids, "dtype"_a = "object");
-  Buffer<std::int64_t> integers(ids.size());
+template <typename Integer>
+nb::object parse_integer_ids(const std::vector<std::string>& ids) {
+  Buffer<Integer> integers(ids.size());
   for (std::size_t row = 0; row < ids.size(); ++row)
     std::from_chars(ids[row].data(), ids[row].data() + ids[row].size(), integers[row]);
   return make_array(std::move(integers));
+}
+
+nb::object convert_ids(const std::vector<std::string>& ids, const RowReader& reader) {
+  if (reader.get_id_type() == IdType::kNone) return nb::none();
+  if (reader.get_id_type() == IdType::kInteger) return parse_integer_ids<std::int64_t>(ids);
+  if (reader.get_id_format() == kUint64IdFormat) return parse_integer_ids<std::uint64_t>(ids);
+  const nb::module_ numpy = nb::module_::import_("numpy");
+  nb::object texts = numpy.attr("array")(ids, "dtype"_a = "object");
+  if (reader.get_id_format().empty()) return texts;
+  return numpy.attr("frompyfunc")(nb::module_::import_("decimal").attr("Decimal"), 1, 1)(texts);
 }
 
 // scikit-learn's estimators refuse a data frame whose features are in another order than in fit.
@@ -147,6 +157,7 @@ void bind_reader(nb::module_& module) {
       .def(nb::init())
       .def_rw("feature_columns", &ReaderOptions::feature_columns)
       .def_rw("default_feature_columns", &ReaderOptions::default_feature_columns)
+      .def_rw("model_tensor_layout", &ReaderOptions::model_tensor_layout, nb::for_setter(nb::arg("layout").none()))
       .def_rw("ignore_columns", &ReaderOptions::ignored_columns)
       .def_rw("id_column", &ReaderOptions::id_column)
       .def_rw("weight_column", &ReaderOptions::weight_column)
@@ -154,11 +165,12 @@ void bind_reader(nb::module_& module) {
   nb::class_<RowReader>(module, "RowReader")
       .def_prop_ro("feature_names", &RowReader::get_feature_names)
       .def_prop_ro("vector_column", &RowReader::get_vector_column_name)
+      .def_prop_ro("tensor_layout", &RowReader::get_tensor_layout)
       .def_prop_ro("skipped_row_count", &RowReader::get_skipped_row_count)
       .def("describe_skipped_row", &RowReader::describe_skipped_row)
       .def("read_rows", [](RowReader& reader, std::size_t min_value_count) {
         SourceRows source = run_computation(0, [&] { return read_source_rows(reader, min_value_count); });
-        return nb::make_tuple(make_array(std::move(source.rows)), convert_ids(source.ids, reader.get_id_type()),
+        return nb::make_tuple(make_array(std::move(source.rows)), convert_ids(source.ids, reader),
                               reader.has_weights() ? make_array(std::move(source.weights)) : nb::none(),
                               make_array(std::move(source.file_row_indexes)),
                               source.errors.get_row_count() > 0 ? make_array(std::move(source.errors)) : nb::none());
@@ -189,7 +201,9 @@ void bind_model(nb::module_& module) {
       .def_rw("transform", &Model::transform)
       .def_rw("feature_names", &Model::feature_names)
       .def_rw("vector_column", &Model::vector_column)
+      .def_rw("tensor_layout", &Model::tensor_layout)
       .def_rw("job_id", &Model::job_id)
+      .def("find_tensor_layout", &Model::find_tensor_layout)
       .def("list_feature_columns", &Model::list_feature_columns)
       .def("__eq__", &Model::operator==, nb::is_operator());
   module.def("check_initial_feature_names", &check_initial_feature_names);

@@ -44,7 +44,6 @@ def test_file_without_a_header_gets_no_wrong_labels_after_its_ingest_reordered_t
         np.testing.assert_array_equal(predict_labels(path, tmp_path / "model"), expected_labels)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="IDs are stored as int64 or as text")
 def test_uint64_ids_return_as_integers(rows, tmp_path):
     ids = np.uint64(2**63) + np.arange(len(rows), dtype=np.uint64)
     pd.DataFrame({"shopper": ids, "embedding": list(rows)}).to_parquet(path := tmp_path / "rows.parquet")

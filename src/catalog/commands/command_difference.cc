@@ -7,6 +7,7 @@
 #include <map>
 #include <unordered_set>
 
+#include "base/source_format.h"
 #include "base/tensor_layout.h"
 #include "catalog/commands/adoption_rules.h"
 #include "catalog/state/partition_contents.h"
@@ -119,6 +120,8 @@ void merge_command_schema(const CommandInput& input, CommandDifference& differen
     schema.set_feature_name_checksum(added.feature_name_checksum());
   }
   if (!schema.has_id_type() && added.has_id_type()) schema.set_id_type(added.id_type());
+  // A replica's files may have another format than those that added its rows.
+  if (std::ranges::any_of(difference.puts, &MatchedPut::adds_partition)) merge_source_formats(added, schema);
 }
 
 }  // namespace

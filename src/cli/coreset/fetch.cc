@@ -155,6 +155,7 @@ Model make_model(Float64Matrix centers, const Json& report) {
                         .skips_zero_vectors = report.at("parameters").at("skip_zero_vectors")},
           .feature_names = get_member("feature_names", std::vector<std::string>()),
           .vector_column = get_member("vector_column", std::string()),
+          .tensor_layout = get_member("tensor_layout", std::string()),
           .job_id = report.at("job_id")};
 }
 

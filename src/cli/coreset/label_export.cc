@@ -45,6 +45,7 @@ LabelExportRequest make_request(const Json& report, const std::filesystem::path&
           .parameters = report.at("parameters").dump(),
           .dataset = report.at("parameters").at("dataset"),
           .id_type = get_id_type(report),
+          .id_format = report.value("id_format", Json()).is_string() ? report["id_format"].get<std::string>() : "",
           .output_path = output_path};
 }
 

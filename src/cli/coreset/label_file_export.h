@@ -22,6 +22,8 @@ struct LabelExportRequest {
   std::string dataset;
   // The job's. Types the id column if no site has rows.
   IdType id_type = IdType::kNone;
+  // The job's; see base/source_format.h.
+  std::string id_format;
   // Inclusive bounds as in is_partition_in_range. A range without partitions gives a file without rows.
   std::string first_partition;
   std::string last_partition;

@@ -2,6 +2,7 @@
 #include <memory>
 
 #include "base/parallel.h"
+#include "base/source_format.h"
 #include "base/tensor_layout.h"
 #include "cli/coreset/commands.h"
 #include "cli/coreset/fetch.h"
@@ -38,6 +39,15 @@ class FileLabeler {
   explicit FileLabeler(const PredictOptions& options)
       : output_path_(options.output_path), predictor_(read_model(options.model_path)), reader_options_(options.reader) {
     reader_options_.default_feature_columns = predictor_.get_model().list_feature_columns();
+    reader_options_.model_tensor_layout = predictor_.get_model().find_tensor_layout();
+  }
+
+  // The output's ID type must hold the IDs of all files, so each is opened before the first label is written.
+  void merge_id_format(const std::filesystem::path& path) {
+    if (reader_options_.id_column.empty() || id_format_ == "") return;
+    const std::unique_ptr<RowReader> reader = open_row_reader(path, reader_options_);
+    const std::string format = merge_id_formats(id_format_.value_or(reader->get_id_format()), reader->get_id_format());
+    if (RowBatch batch; format != id_format_ && reader->read_batch(batch)) id_format_ = format;
   }
 
   void label_file(const std::string& site, const std::filesystem::path& path, const std::stop_token& stop_token) {
@@ -48,6 +58,7 @@ class FileLabeler {
     SourceRows chunk = read_chunk();
     // As in an ingest, the columns of a file without rows do not count: a writer had no values to infer their types.
     if (!writer_) id_type_ = reader->get_id_type();
+    if (path == kStandardInputPath && !id_format_) id_format_ = reader->get_id_format();
     if (!chunk.file_row_indexes.empty()) {
       open_writer();
       check_same_columns(*reader, path);
@@ -79,7 +90,8 @@ class FileLabeler {
  private:
   AssignmentWriter& open_writer() {
     if (writer_) return *writer_;
-    return writer_.emplace(output_path_, id_type_, ParquetMetadata{{"source_job_id", predictor_.get_model().job_id}});
+    return writer_.emplace(output_path_, id_type_, ParquetMetadata{{"source_job_id", predictor_.get_model().job_id}},
+                           /*has_partitions=*/false, id_format_.value_or(""));
   }
 
   // A model without names takes the columns by position.
@@ -138,6 +150,7 @@ class FileLabeler {
   ReaderOptions reader_options_;
   std::optional<AssignmentWriter> writer_;
   IdType id_type_ = IdType::kNone;
+  std::optional<std::string> id_format_;
   std::string tensor_layout_;
   std::vector<std::string> column_names_;  // Of the first file that has names.
   std::map<std::string, std::uint64_t> site_row_counts_;
@@ -163,6 +176,7 @@ void run_predict(PredictOptions options) {
     for (const std::filesystem::path& path : site.files) {
       check_output_is_not_input(options.output_path, path);
       files.emplace_back(site.site, path);
+      if (path != kStandardInputPath) labeler.merge_id_format(path);
     }
   }
   const std::stop_token interrupt = watch_interrupts();

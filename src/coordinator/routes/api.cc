@@ -188,6 +188,7 @@ HttpResponse get_report(const Call& call) {
                              {"source_job_id", report["source_job_id"]},
                              {"parameters", report["parameters"]},
                              {"id_type", report["id_type"]},
+                             {"id_format", report["id_format"]},
                              {"versions", report["versions"]}});
 }
 

@@ -3,6 +3,7 @@
 #include <arrow/array.h>
 #include <arrow/array/builder_binary.h>
 #include <arrow/array/util.h>
+#include <arrow/compute/cast.h>
 #include <arrow/io/interfaces.h>
 #include <arrow/record_batch.h>
 #include <arrow/scalar.h>
@@ -17,11 +18,22 @@
 #include "base/error.h"
 #include "base/input_text.h"
 #include "base/object_uri.h"
+#include "base/source_format.h"
 #include "formats/arrow/s3_output_object.h"
 #include "formats/output_file.h"
 
 namespace coreset {
 namespace {
+
+std::shared_ptr<arrow::DataType> get_text_id_type(std::string_view id_format) {
+  if (id_format == kUint64IdFormat) return arrow::uint64();
+  const std::optional<DecimalType> type = parse_decimal_type(id_format);
+  if (!type) return arrow::utf8();
+  const bool is_wide = type->precision > arrow::Decimal128Type::kMaxPrecision;
+  return arrow::DecimalType::Make(is_wide ? arrow::Type::DECIMAL256 : arrow::Type::DECIMAL128, type->precision,
+                                  type->scale)
+      .ValueOr(arrow::utf8());
+}
 
 constexpr int kFormatVersion = 6;
 constexpr std::size_t kRowGroupValueCount = std::size_t{1} << 22;
@@ -200,17 +212,19 @@ struct AssignmentWriter::State {
   TableWriter table;
   IdType id_type;
   bool has_partitions;
+  std::shared_ptr<arrow::DataType> id_column_type;
 };
 
 AssignmentWriter::AssignmentWriter(const std::filesystem::path& path, IdType id_type, const ParquetMetadata& metadata,
-                                   bool has_partitions) {
-  arrow::FieldVector fields = {make_field("site", arrow::utf8()),
-                               make_field("id", id_type == IdType::kString ? arrow::utf8() : arrow::int64()),
+                                   bool has_partitions, std::string_view id_format) {
+  const auto id_column_type = id_type == IdType::kString ? get_text_id_type(id_format) : arrow::int64();
+  arrow::FieldVector fields = {make_field("site", arrow::utf8()), make_field("id", id_column_type),
                                make_field("label", arrow::int64()), make_field("distance", arrow::float32())};
   if (id_type == IdType::kNone)
     fields.append_range(std::array{arrow::field("file", arrow::utf8()), arrow::field("file_row", arrow::int64())});
   if (has_partitions) fields.push_back(arrow::field("partition", arrow::utf8()));
-  state_ = std::make_unique<State>(TableWriter(path, fields, fields.size(), metadata), id_type, has_partitions);
+  state_ = std::make_unique<State>(TableWriter(path, fields, fields.size(), metadata), id_type, has_partitions,
+                                   id_column_type);
 }
 
 AssignmentWriter::~AssignmentWriter() = default;
@@ -227,6 +241,11 @@ void AssignmentWriter::append_rows(const AssignedRows& rows) {
                                           : builder.Append(rows.ids[row]));
     }
     table.check_status(builder.Finish(&id_column));
+    auto typed_column = arrow::compute::Cast(*id_column, state_->id_column_type);
+    // Arrow's message quotes the ID.
+    if (!typed_column.ok())
+      throw Error(ErrorCode::kInvalidArgument, "cannot write an ID: expected a {}", state_->id_column_type->ToString());
+    id_column = std::move(typed_column).ValueUnsafe();
   } else {
     for (std::size_t row = 0; row < rows.ids.size(); ++row) {
       const std::string_view id = rows.ids[row];

@@ -72,9 +72,9 @@ struct AssignedRows {
 // IdType::kString and int64 otherwise. IdType::kNone adds the columns file and file_row (int64). Not thread-safe.
 class AssignmentWriter {
  public:
-  // `has_partitions` adds partition as the last column.
+  // `has_partitions` adds partition as the last column. `id_format` gives text IDs their numeric type again.
   AssignmentWriter(const std::filesystem::path& path, IdType id_type, const ParquetMetadata& metadata,
-                   bool has_partitions = false);
+                   bool has_partitions = false, std::string_view id_format = {});
   // Leaves no file unless commit() has succeeded.
   ~AssignmentWriter();
 

@@ -12,6 +12,7 @@
 #include <nlohmann/json.hpp>
 #include <ranges>
 
+#include "base/source_format.h"
 #include "formats/table/csv_layout.h"
 #include "formats/validating_reader.h"
 
@@ -223,6 +224,16 @@ IdType find_arrow_id_type(const ArrowSchema& field) {
   if (has_scalar_format(field, "cCsSiIl")) return IdType::kInteger;
   const bool is_uuid = get_value_format(field) == kUuidFormat;
   return has_scalar_format(field, "Ld") || is_arrow_string(field) || is_uuid ? IdType::kString : IdType::kNone;
+}
+
+std::string find_arrow_id_format(const ArrowSchema& field) {
+  const std::string_view format = get_value_format(field);
+  if (format == "L") return std::string(kUint64IdFormat);
+  if (!format.starts_with("d:")) return {};
+  DecimalType type;
+  std::from_chars(std::from_chars(format.begin() + 2, format.end(), type.precision).ptr + 1, format.end(), type.scale);
+  // Parquet has no other decimals.
+  return type.scale >= 0 && type.scale <= type.precision ? format_decimal_type(type) : "";
 }
 
 bool ArrowColumn::is_null(std::size_t index) const {

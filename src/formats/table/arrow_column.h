@@ -45,6 +45,8 @@ bool is_arrow_bool8(const ArrowSchema& field);
 
 // Returns kNone if a column of this type cannot hold IDs.
 IdType find_arrow_id_type(const ArrowSchema& field);
+// Returns RowReader::get_id_format() for such a column.
+std::string find_arrow_id_format(const ArrowSchema& field);
 
 // A view of a valid array. Its methods apply to the types that the functions above accept.
 class ArrowColumn {

@@ -5,6 +5,7 @@
 #include <map>
 
 #include "base/file_descriptor.h"
+#include "base/tensor_layout.h"
 
 namespace coreset {
 namespace {
@@ -105,6 +106,7 @@ std::vector<std::size_t> RecordBatchReader::select_fields(ArrowSchema& schema, b
   for (const Feature& feature : get_file_features()) field_indexes.push_back(feature.column_index);
   if (const std::optional<std::size_t> index = get_selection().id_index) {
     id_type_ = find_arrow_id_type(*schema_->children[*index]);
+    id_format_ = find_arrow_id_format(*schema_->children[*index]);
     if (id_type_ == IdType::kNone) {
       refuse_file("--id-column={:?} has {}, expected an integer, string or UUID type", columns[*index].name,
                   columns[*index].content);
@@ -174,6 +176,18 @@ void RecordBatchReader::find_dimension() {
                 best_length, tensor_coordinates_.size());
   }
   check_vector_has_no_competitors();
+  check_tensors_match_model();
+}
+
+void RecordBatchReader::check_tensors_match_model() const {
+  const std::optional<std::string>& model_layout = get_options().model_tensor_layout;
+  if (!model_layout) return;
+  const std::string mismatch = describe_tensor_mismatch(tensor_layout_, *model_layout);
+  if (!mismatch.empty()) refuse_file("{} as in the model; transpose them", mismatch);
+  if (!is_tensor_permuted() || !model_layout->empty()) return;
+  refuse_file(
+      "its tensors are permuted, and the model records no tensor layout, so an earlier release may have fitted it on "
+      "their stored order; fit it again, or store the tensors without a permutation in the model's order");
 }
 
 // An embedding is longer than the list of its attributes. A short list, such as a location, is itself an attribute.

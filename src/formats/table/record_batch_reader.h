@@ -13,6 +13,8 @@ class RecordBatchReader : public TableReader {
  public:
   [[nodiscard]] IdType get_id_type() const final { return id_type_; }
   [[nodiscard]] std::string get_tensor_layout() const final { return tensor_layout_; }
+  [[nodiscard]] bool is_tensor_permuted() const final { return !tensor_coordinates_.empty(); }
+  [[nodiscard]] std::string get_id_format() const final { return id_format_; }
 
  protected:
   struct Records {
@@ -27,7 +29,6 @@ class RecordBatchReader : public TableReader {
   std::vector<std::size_t> select_fields(ArrowSchema& schema, bool omits_unused_fields);
   void find_dimension();
 
-  [[nodiscard]] bool is_tensor_permuted() const { return !tensor_coordinates_.empty(); }
   // Whether decoding reorders or changes the stored numbers of a feature.
   [[nodiscard]] bool has_converted_features() const;
 
@@ -43,6 +44,7 @@ class RecordBatchReader : public TableReader {
   bool append_records(std::uint64_t row_index);
   [[nodiscard]] ArrowColumn get_column(const Records& records, std::size_t field_index, std::size_t offset) const;
   void check_vector_has_no_competitors() const;
+  void check_tensors_match_model() const;
   void decode_scalars(const Records& records, std::size_t offset, RowBatch& batch);
   void decode_list(const ArrowColumn& lists, std::size_t row, RowBatch& batch);
   void decode_spark_vector(const ArrowColumn& vectors, std::size_t row, RowBatch& batch);
@@ -53,6 +55,7 @@ class RecordBatchReader : public TableReader {
   std::unique_ptr<ArrowOwner<ArrowSchema>> schema_;
   std::vector<std::size_t> child_indexes_;  // By field index: the index among the columns of a record batch.
   IdType id_type_ = IdType::kNone;
+  std::string id_format_;
   std::string tensor_layout_;
   std::vector<std::size_t> tensor_coordinates_;  // By stored index. Empty unless a tensor's dimensions are permuted.
   std::deque<Records> loaded_records_;           // Consecutive. Only the constructor loads more than one.

@@ -8,6 +8,7 @@
 #include <ranges>
 
 #include "base/input_text.h"
+#include "base/source_format.h"
 #include "formats/table/csv_layout.h"
 
 namespace coreset {
@@ -95,6 +96,10 @@ void TableReader::select_table_columns(std::vector<ColumnDescription> columns, b
   const bool keeps_names = has_names || feature_count != file_column_count ||
                            (options.names_reordered_columns && !std::ranges::is_sorted(selection_.feature_indexes));
   set_columns(feature_count, keeps_names ? selection_.feature_names : std::vector<std::string>{});
+  if (keeps_names) return;
+  column_order_ = std::ranges::is_sorted(selection_.feature_indexes)
+                      ? std::string(kFileColumnOrder)
+                      : fmt::to_string(fmt::join(selection_.feature_names, ","));
 }
 
 void TableReader::align_features(const std::vector<std::string>& model_names) {

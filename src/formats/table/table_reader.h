@@ -14,6 +14,7 @@ namespace coreset {
 class TableReader : public ValidatingReader {
  public:
   [[nodiscard]] std::string get_vector_column_name() const final { return vector_column_name_; }
+  [[nodiscard]] std::string get_column_order() const final { return column_order_; }
 
  protected:
   struct Feature {
@@ -48,6 +49,7 @@ class TableReader : public ValidatingReader {
   ColumnSelection selection_;
   bool has_vector_column_ = false;
   std::string vector_column_name_;
+  std::string column_order_;
   std::vector<Feature> file_features_;
   std::vector<std::pair<std::size_t, double>> directory_features_;  // Coordinate and value.
   std::vector<std::pair<std::size_t, LabelColumn>> label_columns_;  // With the index in the file.

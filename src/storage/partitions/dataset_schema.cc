@@ -5,6 +5,7 @@
 
 #include "base/error.h"
 #include "base/partition_digest.h"
+#include "base/source_format.h"
 #include "base/tensor_layout.h"
 #include "storage/partitions/partition_entry.h"
 
@@ -18,11 +19,23 @@ proto::DatasetSchema make_schema(std::string_view name, std::size_t dimension, c
   schema.set_id_type(0);
   if (reader == nullptr) return schema;
   schema.set_id_type(static_cast<std::uint32_t>(reader->get_id_type()));
+  schema.set_id_format(reader->get_id_format());
+  schema.set_column_order(reader->get_column_order());
   schema.set_has_weights(reader->has_weights());
   schema.set_vector_column(reader->get_vector_column_name());
   schema.set_tensor_layout(reader->get_tensor_layout());
   for (std::string& feature_name : reader->get_feature_names()) schema.add_feature_names(std::move(feature_name));
   return schema;
+}
+
+void check_tensor_order_is_known(const proto::DatasetSchema& schema, std::string_view input_name,
+                                 std::string_view dataset) {
+  check_argument(
+      schema.vector_column().empty() || !schema.tensor_layout().empty(),
+      "cannot ingest {}: its tensors are permuted, and the other rows of dataset={:?} have no tensor layout, "
+      "so an earlier release may have read them in their stored order; ingest all rows again with --replace, "
+      "or store the tensors without a permutation in the order of those rows",
+      input_name, dataset);
 }
 
 void merge_schema(const proto::DatasetSchema& added, std::string_view input_name, std::string_view dataset,
@@ -39,8 +52,10 @@ void merge_schema(const proto::DatasetSchema& added, std::string_view input_name
               "another dimension needs another dataset");
   if (!schema.has_id_type()) {
     schema.set_id_type(added.id_type());
+    schema.set_id_format(added.id_format());
     schema.set_has_weights(added.has_weights());
   }
+  merge_source_formats(added, schema);
   check_match(added.id_type() == schema.id_type(),
               fmt::format("it has {}, expected {}", kIdColumns.at(added.id_type()), kIdColumns.at(schema.id_type())),
               "check --id-column");

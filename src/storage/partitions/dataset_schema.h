@@ -17,4 +17,8 @@ proto::DatasetSchema make_schema(std::string_view name, std::size_t dimension, c
 void merge_schema(const proto::DatasetSchema& added, std::string_view input_name, std::string_view dataset,
                   proto::DatasetSchema& schema);
 
+// For an input with permuted tensors. Throws kInvalidArgument unless the rows of `schema` are in logical order too.
+void check_tensor_order_is_known(const proto::DatasetSchema& schema, std::string_view input_name,
+                                 std::string_view dataset);
+
 }  // namespace coreset

@@ -53,7 +53,7 @@ bool has_unchanged_inputs(const StoreContext& context, const proto::PartitionEnt
     if (!input.open_reader) return extent.has_generator() && extent.generator() == input.generator;
     if (input.path.empty()) return false;
     const proto::SourceFile file = describe_source_file(context.get_file_system(), input.path);
-    return file.path() == get_source_file(extent).path() &&
+    return get_source_name(file) == get_source_name(get_source_file(extent)) &&
            get_recorded_status(file) == get_recorded_status(get_source_file(extent));
   };
   const proto::PartitionLayout& layout = stored.layout();
