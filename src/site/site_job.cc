@@ -30,7 +30,9 @@ std::string SiteJob::handle_sampling(const proto::SiteRequest& request) {
   std::string reply = get_sampler(request).handle_request(request.sampling());
   if (!request.sampling().has_measure()) return reply;
   auto measurement = parse_message<proto::RowMeasurement>(reply);
-  add_rounding_errors(measurement, snapshot_.sum_rounding_errors(), snapshot_.get_feature_names());
+  add_rounding_errors(measurement, snapshot_.sum_rounding_errors(), snapshot_.find_merged_columns(),
+                      snapshot_.get_feature_names());
+  measurement.set_lossy_row_count(snapshot_.count_lossy_rows());
   return measurement.SerializeAsString();
 }
 

@@ -1,47 +1,75 @@
 """float64 values that float32 merges, separates or cannot represent."""
 
-from contextlib import suppress
-
 import numpy as np
 import pytest
 from fleet import make_rows
 
 import coreset
 
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only one of the two partitions gets an origin")
-def test_equal_rows_at_two_sites_have_one_center(fleet):
-    tariffs = np.array([[9.99, 1], [19.99, 2], [49.99, 5]])
-    fleet.ingest_rows(fleet.A, tariffs.repeat(1000, axis=0))
-    fleet.ingest_rows(fleet.B, tariffs[[1]].repeat(3000, axis=0))
-    assert fleet.run_job(5, standardize=True, allow_empty_sites=True)["center_count"] == 3
+TARIFFS = [
+    [[9.99, 1], [19.99, 2], [49.99, 5]],
+    [[999.99, 1], [19999.99, 2], [49999.99, 7]],
+    [[1000.1, 1], [1000.2, 2], [1000.7, 5]],
+]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the column underflows to 0 before it is scaled")
+@pytest.mark.parametrize("options", [{}, {"standardize": True}, {"metric": "cosine"}], ids=str)
+@pytest.mark.parametrize("dimension", [2, 40])
+def test_equal_rows_at_several_sites_have_one_center(fleet, dimension, options):
+    for index, values in enumerate(TARIFFS):
+        tariffs, dataset = np.tile(values, dimension // 2), f"tariffs-{index}"
+        for site, indexes in {fleet.A: [0, 1, 2], fleet.B: [1], fleet.C: [1, 2]}.items():
+            fleet.ingest_rows(site, tariffs[indexes].repeat(1000, axis=0), dataset=dataset)
+        for k in (3, 4, 8):
+            report = fleet.run_job(k, dataset=dataset, **options)
+            assert sorted(report["cluster_sizes"]) == pytest.approx([1000, 2000, 3000]), (values, k)
+        reclustered = fleet.client.wait_for_job(fleet.client.recluster_job(report["job_id"], 5)["job_id"])
+        assert len(fleet.client.fetch_centers(reclustered["job_id"])) == 3
+
+
+def test_rare_rows_that_are_close_keep_their_centers(fleet):
+    fleet.ingest_rows(
+        fleet.A, np.repeat([[0.1, 1e-9], [19.99, 1e-9], [19.99, 2e-9], [19.9901, 1e-9]], [9000, 1, 1, 1], 0)
+    )
+    fleet.ingest_rows(fleet.B, np.array([[19.99, 1e-9]]))
+    report = fleet.run_job(8, standardize=True, allow_empty_sites=True)
+    assert sorted(report["cluster_sizes"]) == pytest.approx([1, 1, 2, 9000])
+
+
 def test_standardized_column_below_the_range_of_float32_is_no_constant(tmp_path):
-    rows = np.c_[1e-50 * (1 + np.arange(300) % 2), make_rows(300)]
-    np.save(tmp_path / "rows.npy", rows)
-    with suppress(coreset.InvalidArgumentError):
-        model = coreset.CoresetKMeans(1, standardize=True, thread_count=2).fit(tmp_path / "rows.npy")
-        assert model.inertia_ == pytest.approx(rows.size, rel=0.05)
+    np.save(tmp_path / "rows.npy", np.c_[1e-50 * (1 + np.arange(300) % 2), make_rows(300)])
+    with pytest.raises(coreset.InvalidArgumentError, match="column_index=0.*below the range of float32"):
+        coreset.CoresetKMeans(1, standardize=True, thread_count=2).fit(tmp_path / "rows.npy")
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a column with a 0 gets no origin, and a cost of 0 passes"
+@pytest.mark.parametrize(
+    ("values", "flag_count"),
+    [([20300111, 20300112, 0], 1), ([20300111, 20300112, 0], 2), ([9e6 + 0.6, 9e6 + 1.4, -1], 2)],
 )
-def test_large_close_values_beside_zeros_are_not_merged(tmp_path):
-    np.save(tmp_path / "rows.npy", np.c_[np.arange(900) % 2, np.repeat([20300111, 20300112, 0], 300)])
-    with suppress(coreset.InvalidArgumentError):
-        assert len(set(coreset.CoresetKMeans(6, thread_count=2).fit(tmp_path / "rows.npy").labels_)) == 6
+def test_large_close_values_beside_a_fill_value_are_not_merged(tmp_path, values, flag_count):
+    np.save(tmp_path / "rows.npy", np.c_[np.arange(900) % flag_count, np.repeat(values, 300)])
+    with pytest.raises(coreset.InvalidArgumentError, match="float32 rounds column_index=1"):
+        coreset.CoresetKMeans(6, thread_count=2).fit(tmp_path / "rows.npy")
 
 
-@pytest.mark.xfail(
-    strict=True, raises=coreset.InvalidArgumentError, reason="a job counts its own rounding of rows with an origin"
-)
-def test_allow_precision_loss_applies_to_a_site_without_fill_values(fleet):
+def test_dates_of_different_partitions_beside_zeros_are_not_merged(fleet):
+    for date in (20300111, 20300112):
+        fleet.ingest_rows(fleet.A, np.c_[np.arange(600) % 2, np.repeat([date, 0], 300)], partition=str(date))
+    with pytest.raises(coreset.InvalidArgumentError, match="float32 rounds column_index=1"):
+        fleet.run_job(6, allow_empty_sites=True)
+
+
+@pytest.mark.parametrize("dimension", [1, 64])
+def test_every_float64_row_can_be_a_center(fleet, dimension):
+    fleet.ingest_rows(fleet.A, np.random.default_rng(0).normal(size=(500, dimension)))
+    assert fleet.run_job(500, allow_empty_sites=True)["estimated_cost"] == 0
+
+
+@pytest.mark.parametrize("standardize", [False, True])
+def test_allow_precision_loss_applies_to_a_site_without_fill_values(fleet, standardize):
     for seed, site in enumerate([fleet.A, fleet.B]):
         times = 1_800_000_000 + np.random.default_rng(seed).integers(0, 3600, 3000)
         if site == fleet.A:
             times[::10] = 0
         fleet.ingest_rows(site, np.c_[times, make_rows(3000, seed)], allow_precision_loss=True)
-    assert fleet.run_job(3, allow_empty_sites=True)["point_count"] == 6000
+    assert fleet.run_job(3, allow_empty_sites=True, standardize=standardize)["point_count"] == 6000

@@ -61,8 +61,8 @@ def test_values_that_float32_merges_get_their_own_centers(cluster, tmp_path, val
     assert merged.report["estimated_cost"] == pytest.approx(compute_cost(np.concatenate(parts), merged.centers), 1e-4)
 
 
-@pytest.mark.parametrize("values", [[20300111, 20300112, 0], [200000.01, 200000.02, 0]], ids=str)
-def test_cost_of_zero_has_a_bound_if_a_wide_column_merges_values(cluster, values):
+@pytest.mark.parametrize("values", [[20300111, 0], [200000.01, 200000.02, 0]], ids=str)
+def test_cost_of_zero_has_a_bound_if_a_wide_column_is_rounded(cluster, values):
     rows = np.repeat(values, 300)[:, None]
     ingest_rows(cluster, rows)
     output = run_job(cluster, 3)

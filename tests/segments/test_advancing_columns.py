@@ -21,7 +21,6 @@ def make_features(k, row_count):
     return random.choice(means, row_count) + 0.02 * random.normal(size=(row_count, 6))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the check of a cluster counts the omitted date column")
 def test_largest_segment_of_skewed_amounts_keeps_its_id_or_is_listed_as_relocated(fleet):
     def run_night(amounts, date, dataset, **options):
         """Returns the report and the labels of the first 4,000 rows."""
@@ -42,7 +41,6 @@ def test_largest_segment_of_skewed_amounts_keeps_its_id_or_is_listed_as_relocate
         assert kept_share > 0.5 or largest_id in second["drift"]["relocated_ids"], f"seed={seed}"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a constant column is omitted from the matching")
 def test_no_id_is_relocated_if_both_nights_have_late_rows():
     features, days = make_features(12, 3000), np.repeat([9, 10], [3, 2997])
     _, second = fit_two_nights(np.c_[features, 86400 * days], np.c_[features, 86400 * (days + 1)], 13)

@@ -184,9 +184,7 @@ def test_standardized_new_segment_with_most_rows_takes_no_id(fleet):
 
 @pytest.mark.parametrize(("other_day", "other_count", "k"), [(-1, 3, 13), (-1, 600, 24), (1, 3, 13)])
 @pytest.mark.parametrize("large_segment_row_count", [0, 8000])
-def test_time_column_is_named_if_both_jobs_have_rows_of_another_day(
-    fleet, other_day, other_count, k, large_segment_row_count
-):
+def test_ids_are_kept_if_both_jobs_have_rows_of_another_day(fleet, other_day, other_count, k, large_segment_row_count):
     first_rows = make_rows(6000 + large_segment_row_count, TODAY)
     first_rows[6000:, :4] = MEANS[0] + 0.05 * np.random.default_rng(0).normal(size=(large_segment_row_count, 4))
     first_rows = np.r_[first_rows, make_rows(other_count, TODAY + 86400 * other_day)]
@@ -199,23 +197,19 @@ def test_time_column_is_named_if_both_jobs_have_rows_of_another_day(
     def find_labels(points, job_id):
         return np.square(points[:, None] - fleet.client.fetch_centers(job_id)).sum(axis=2).argmin(axis=1)
 
-    # No column is constant, so the rows cannot show whether the segments have advanced or been replaced.
-    assert report["drift"]["relocated_ids"] == list(range(k))
+    assert report["drift"]["relocated_ids"] == []
     assert report["drift"]["changed_row_share"] is None
-    assert "column 4" in report["segment_warning"]
-    # With k=24, a segment has one earlier center per day, and the other columns do not tell those apart.
-    if k == 13:
-        labels = find_labels(rows, report["job_id"])
-        np.testing.assert_array_equal(labels[:-other_count], find_labels(first_rows, first_id)[:-other_count])
+    assert not report["segment_warning"]
+    np.testing.assert_array_equal(find_labels(rows, report["job_id"]), find_labels(first_rows, first_id))
 
 
-def test_time_column_is_named_if_both_standardized_jobs_have_many_late_rows(fleet):
+def test_ids_are_kept_if_both_standardized_jobs_have_many_late_rows(fleet):
     random = np.random.default_rng(0)
     features = np.tile(5 * random.normal(size=(12, 32)), (550, 1)) + 0.3 * random.normal(size=(6600, 32))
     first_rows, rows = (np.c_[features, np.repeat([time, time - 86400], [6000, 600])] for time in (TODAY, TOMORROW))
-    with pytest.warns(UserWarning, match="column 32"):
-        drift, _ = run_warm_start(fleet, rows, 24, first_rows=first_rows, first_k=24, standardize=True)
-    assert drift["relocated_ids"] == list(range(24))
+    drift, kept_count = run_warm_start(fleet, rows, 24, first_rows=first_rows, first_k=24, standardize=True)
+    assert drift["relocated_ids"] == []
+    assert kept_count >= 6000
 
 
 def advance_first_segment(offset=0, late_count=3):
@@ -243,7 +237,6 @@ def test_ids_are_kept_if_an_initial_center_has_another_day(other_day):
     rows = np.r_[make_rows(6000, TODAY), make_rows(3, TODAY + 86400 * other_day)]
     first = coreset.CoresetKMeans(13, thread_count=2).fit(rows)
     rows[:, -1] += 86400
-    with pytest.warns(UserWarning, match="column 4"):
-        second = coreset.CoresetKMeans(13, init=first.cluster_centers_, thread_count=2).fit(rows)
-    np.testing.assert_array_equal(second.labels_[:6000], first.labels_[:6000])
-    assert second.report_["drift"]["relocated_ids"] == list(range(13))
+    second = coreset.CoresetKMeans(13, init=first.cluster_centers_, thread_count=2).fit(rows)
+    np.testing.assert_array_equal(second.labels_, first.labels_)
+    assert second.report_["drift"]["relocated_ids"] == []

@@ -131,9 +131,11 @@ proto::RowMeasurement measure_segments(const IndexReader& reader) {
 }
 
 void add_rounding_errors(proto::RowMeasurement& measurement, std::span<const double> squared_error_sums,
-                         std::span<const std::string> names) {
+                         std::span<const std::size_t> merged_columns, std::span<const std::string> names) {
   for (std::size_t index = 0; index < squared_error_sums.size(); ++index)
     get_or_add_column(measurement, static_cast<int>(index)).set_squared_error_sum(squared_error_sums[index]);
+  for (const std::size_t index : merged_columns)
+    measurement.mutable_columns()->at(static_cast<int>(index)).set_has_merged_values(true);
   for (auto [column, name] : std::views::zip(*measurement.mutable_columns(), names)) {
     if (column.squared_error_sum() + column.shifted_square_sum() > 0)
       column.set_name(name.substr(0, kMaxNameSizeBytes));
@@ -146,6 +148,7 @@ void merge_measurement(proto::RowMeasurement& total, const proto::RowMeasurement
   total.set_row_count(total.row_count() + part.row_count());
   total.set_zero_vector_count(total.zero_vector_count() + part.zero_vector_count());
   total.set_nonzero_weight(total.nonzero_weight() + part.nonzero_weight());
+  total.set_lossy_row_count(total.lossy_row_count() + part.lossy_row_count());
   check_argument(part.columns().empty() || std::cmp_equal(part.columns_size(), dimension),
                  "cannot merge rounding errors: column_count={}, expected 0 or {}", part.columns_size(), dimension);
   for (int index = 0; index < part.columns_size(); ++index) {
@@ -153,6 +156,7 @@ void merge_measurement(proto::RowMeasurement& total, const proto::RowMeasurement
     const proto::RoundedColumn& added = part.columns(index);
     column.set_squared_error_sum(column.squared_error_sum() + added.squared_error_sum());
     column.set_shifted_square_sum(column.shifted_square_sum() + added.shifted_square_sum());
+    column.set_has_merged_values(column.has_merged_values() || added.has_merged_values());
     if (column.name().empty()) column.set_name(added.name());
   }
 }

@@ -11,9 +11,9 @@ namespace coreset {
 
 [[nodiscard]] proto::RowMeasurement measure_segments(const IndexReader& reader);
 
-// Adds the errors of rounding at ingest. Either span is empty, or has one entry per column.
+// Adds the errors of rounding at ingest. `squared_error_sums` and `names` are empty, or have one entry per column.
 void add_rounding_errors(proto::RowMeasurement& measurement, std::span<const double> squared_error_sums,
-                         std::span<const std::string> names);
+                         std::span<const std::size_t> merged_columns, std::span<const std::string> names);
 
 // Adds the rows that `part` describes. Throws kInvalidArgument if it is malformed.
 void merge_measurement(proto::RowMeasurement& total, const proto::RowMeasurement& part, std::size_t dimension);

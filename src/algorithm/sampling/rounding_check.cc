@@ -4,6 +4,8 @@
 #include <cmath>
 #include <limits>
 #include <numeric>
+#include <ranges>
+#include <string>
 #include <vector>
 
 #include "algorithm/clusters/center_arithmetic.h"
@@ -32,14 +34,26 @@ void limit_dominant_error(const std::vector<double>& square_sums, const ColumnMo
   errors[index] = std::min(errors[index], 0x1p-25 * other_sum);
 }
 
-// Per column, in the units of the centers.
-struct ColumnSums {
-  std::vector<double> squared_values;
-  std::vector<double> squared_errors;
-};
+std::string describe_column(const proto::RowMeasurement& measurement, int index) {
+  const std::string name = measurement.columns().empty() ? "" : measurement.columns(index).name();
+  return name.empty() ? fmt::format("column_index={}", index) : fmt::format("column={:?}", name);
+}
 
-// Ingest has measured its errors. Those of the job's transform are estimated from the values that it rounds.
-ColumnSums sum_columns(const proto::JobSetup& job, const MeasureOutcome& measured) {
+// Standardization takes a column for a constant if all of its values have underflowed to 0.
+void check_underflows(const proto::RowMeasurement& measurement) {
+  const ColumnMoments moments = merge_all_moments(measurement);
+  for (const auto [index, column] : std::views::enumerate(measurement.columns())) {
+    check_argument(column.squared_error_sum() == 0 || moments.means[index] != 0 || moments.scatters[index] > 0,
+                   "cannot standardize {}: its values of about {:.2g} are below the range of float32; scale it before "
+                   "the ingest, or remove it",
+                   describe_column(measurement, static_cast<int>(index)),
+                   std::sqrt(column.squared_error_sum() / moments.weight));
+  }
+}
+
+}  // namespace
+
+ColumnRounding sum_column_rounding(const proto::JobSetup& job, const MeasureOutcome& measured) {
   const ColumnMoments moments = merge_all_moments(measured.measurement);
   const ColumnTransform transform = decode_transform(measured.index_plan.transform(), job.dimension());
   const auto get_squared_scale = [&](std::size_t column) {
@@ -49,7 +63,7 @@ ColumnSums sum_columns(const proto::JobSetup& job, const MeasureOutcome& measure
     const double offset = moments.means[column] - center;
     return (moments.scatters[column] + moments.weight * offset * offset) / get_squared_scale(column);
   };
-  ColumnSums sums;
+  ColumnRounding sums;
   auto& [values, errors] = sums;
   auto columns = measured.measurement.columns();
   while (std::cmp_less(columns.size(), job.dimension())) columns.Add();
@@ -65,7 +79,11 @@ ColumnSums sum_columns(const proto::JobSetup& job, const MeasureOutcome& measure
   if (transform.has_unit_centers() && transform.means.empty()) limit_dominant_error(values, moments, errors);
   const double total_weight = compute_total_weight(measured.measurement, measured.index_plan.transform());
   const double squared_norm = transform.is_cosine ? std::reduce(values.begin(), values.end()) / total_weight : 1;
+  const double strict_share =
+      static_cast<double>(measured.measurement.row_count() - measured.measurement.lossy_row_count()) /
+      static_cast<double>(measured.measurement.row_count());
   for (std::size_t column = 0; column < job.dimension(); ++column) {
+    errors[column] *= strict_share;
     errors[column] += columns[static_cast<int>(column)].squared_error_sum() / get_squared_scale(column);
     errors[column] /= squared_norm;
     values[column] /= squared_norm;
@@ -73,38 +91,30 @@ ColumnSums sum_columns(const proto::JobSetup& job, const MeasureOutcome& measure
   return sums;
 }
 
-}  // namespace
-
 double estimate_rounding_cost(const proto::JobSetup& job, const MeasureOutcome& measured) {
-  return std::ranges::fold_left(sum_columns(job, measured).squared_errors, 0.0, std::plus());
+  return std::ranges::fold_left(sum_column_rounding(job, measured).squared_errors, 0.0, std::plus());
 }
 
-RoundingOutcome check_rounding_errors(const proto::JobSetup& job, const MeasureOutcome& measured,
-                                      const ReservoirOutcome& sampled, double cost) {
+void check_rounding_errors(const proto::JobSetup& job, const MeasureOutcome& measured, const ReservoirOutcome& sampled,
+                           double cost, bool is_exact_fit) {
+  if (!measured.index_plan.transform().scales().empty()) check_underflows(measured.measurement);
   check_argument(sampled.sketch_rounding_cost <= kMaxSketchRoundingShare * cost || !sampled.has_shared_cell,
                  "cannot sample accurately: beside max_magnitude={:.3g}, sketches do not resolve the differences in "
                  "other columns (rounding_cost={:.3g}, expected at most {:.3g}); remove fill values and ID columns, "
                  "subtract large offsets from the columns, or use --standardize",
                  job.max_magnitude(), sampled.sketch_rounding_cost, kMaxSketchRoundingShare * cost);
 
-  const auto [values, errors] = sum_columns(job, measured);
-  RoundingOutcome outcome{.rounding_cost = std::accumulate(errors.begin(), errors.end(), 0.0)};
-  // Equal values can differ by their rounding errors if their partitions have different origins.
-  const bool is_noise =
-      std::ranges::any_of(measured.measurement.columns(), &proto::RoundedColumn::shifted_square_sum) &&
-      cost <= outcome.rounding_cost &&
-      std::ranges::all_of(values, [&](double sum) { return sum == 0 || is_rounding_noise(cost, sum); });
-  outcome.is_exact_fit = cost == 0 ? !sampled.has_shared_cell || !job.has_transform() : is_noise;
-  if (outcome.is_exact_fit || is_cost_resolved(outcome.rounding_cost, cost, kRoundingShare * job.epsilon()))
-    return outcome;
+  const std::vector<double> errors = sum_column_rounding(job, measured).squared_errors;
+  if (is_exact_fit ||
+      is_cost_resolved(std::accumulate(errors.begin(), errors.end(), 0.0), cost, kRoundingShare * job.epsilon()))
+    return;
   const auto index = static_cast<int>(std::ranges::max_element(errors) - errors.begin());
-  const std::string name = measured.measurement.columns().empty() ? "" : measured.measurement.columns(index).name();
   throw Error(
       ErrorCode::kInvalidArgument,
       "cannot cluster accurately with k={} and epsilon={}: float32 rounds {} by about {:.2g}, which is too much for "
       "clusters of cost={:.3g}; replace the column's fill values, remove it, or lower k. If an earlier release "
       "ingested the rows, ingest them again with --replace",
-      job.k(), job.epsilon(), name.empty() ? fmt::format("column_index={}", index) : fmt::format("column={:?}", name),
+      job.k(), job.epsilon(), describe_column(measured.measurement, index),
       std::sqrt(errors[index] / sampled.total_weight), cost);
 }
 

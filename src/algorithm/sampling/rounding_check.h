@@ -1,23 +1,29 @@
 #pragma once
 
+#include <vector>
+
 #include "algorithm/sampling/sampling_driver.h"
 
 // A job clusters float32 rows. Ingest and the job's transform both round to them. Costs are unscaled squared distances.
 namespace coreset {
 
-struct RoundingOutcome {
-  double rounding_cost = 0;  // E of features/rounding_error.h.
-  // Whether the job's cost is 0 apart from rounding. E then bounds the cost of the source rows.
-  bool is_exact_fit = false;
+// Weighted sums per column, in the units of the centers.
+struct ColumnRounding {
+  std::vector<double> squared_values;
+  std::vector<double> squared_errors;
 };
 
-// Returns RoundingOutcome::rounding_cost.
+// Ingest has measured its errors. Those of the job's transform are estimated from the values that it rounds. Rows that
+// allow a loss of precision have neither.
+[[nodiscard]] ColumnRounding sum_column_rounding(const proto::JobSetup& job, const MeasureOutcome& measured);
+
+// Returns E of features/rounding_error.h.
 [[nodiscard]] double estimate_rounding_cost(const proto::JobSetup& job, const MeasureOutcome& measured);
 
-// Throws kInvalidArgument, naming the cause, unless the fit is exact, or the rounding errors of the rows and of their
-// sketches are small against `cost`.
-RoundingOutcome check_rounding_errors(const proto::JobSetup& job, const MeasureOutcome& measured,
-                                      const ReservoirOutcome& sampled, double cost);
+// Throws kInvalidArgument, naming the cause, unless the rounding errors of the sketches are small against `cost`, and
+// those of the rows too or the fit is exact.
+void check_rounding_errors(const proto::JobSetup& job, const MeasureOutcome& measured, const ReservoirOutcome& sampled,
+                           double cost, bool is_exact_fit = false);
 
 // Throws kInvalidArgument if check_rounding_errors() would for `rounding_cost` and a positive `cost`.
 void check_rounding_cost(const proto::JobSetup& job, double rounding_cost, double cost);

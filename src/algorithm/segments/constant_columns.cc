@@ -15,6 +15,8 @@ namespace {
 constexpr double kInfinity = std::numeric_limits<double>::infinity();
 // Among hundreds of columns, the range of a few centers in one is negligible by chance, but does not grow this much.
 constexpr double kMinRangeGrowth = 3;
+// Fewer centers often agree in a column by chance.
+constexpr std::size_t kMinAgreeingCount = 3;
 
 using ColumnBounds = std::vector<std::pair<double, double>>;
 
@@ -25,19 +27,43 @@ void extend_bounds(Float64MatrixView rows, ColumnBounds& bounds) {
   }
 }
 
+std::optional<double> find_majority_value(Float64MatrixView centers, std::size_t column, double negligible_cost) {
+  std::vector<double> values;
+  for (std::size_t row = 0; row < centers.row_count; ++row) values.push_back(centers.get_row(row)[column]);
+  // If every segment has a center for its late rows too, the later time counts.
+  std::ranges::sort(values, std::greater());
+  for (const auto [high, low] :
+       std::views::zip(values, values | std::views::drop(std::max(kMinAgreeingCount - 1, (values.size() - 1) / 2)))) {
+    if ((high - low) * (high - low) <= negligible_cost) return high;
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
-std::vector<double> find_neighbor_costs(Float64MatrixView centers) {
+std::vector<std::uint32_t> find_neighbors(Float64MatrixView centers) {
   const Matrix points = convert_matrix<float>(centers);
   NearestCenterTracker tracker(points);
   const Assignment& assignment = tracker.assign(centers);
-  std::vector<double> costs(centers.row_count, kInfinity);
+  std::vector<std::uint32_t> neighbors(centers.row_count, kNoCenter);
   for (std::size_t center = 0; center < centers.row_count; ++center) {
+    double min_cost = kInfinity;
     for (const std::uint32_t neighbor : {assignment.labels[center], tracker.get_second_center(center)}) {
       if (neighbor == center || neighbor == kNoCenter) continue;
-      costs[center] = std::min(costs[center], compute_float64_cost(centers.get_row(center), centers.get_row(neighbor)));
+      const double cost = compute_float64_cost(centers.get_row(center), centers.get_row(neighbor));
+      if (cost >= min_cost) continue;
+      min_cost = cost;
+      neighbors[center] = neighbor;
     }
   }
+  return neighbors;
+}
+
+std::vector<double> find_neighbor_costs(Float64MatrixView centers) {
+  std::vector<double> costs;
+  for (const auto [center, neighbor] : std::views::enumerate(find_neighbors(centers)))
+    costs.push_back(neighbor == kNoCenter ? kInfinity
+                                          : compute_float64_cost(centers.get_row(center), centers.get_row(neighbor)));
   return costs;
 }
 
@@ -63,6 +89,13 @@ std::vector<std::size_t> find_changed_constants(Float64MatrixView centers, Float
     if (range_cost <= negligible_cost) columns.push_back(column);
   }
   return columns;
+}
+
+std::optional<double> find_majority_shift(Float64MatrixView centers, Float64MatrixView others, std::size_t column) {
+  const double negligible_cost = kNegligibleCostShare * std::ranges::min(find_neighbor_costs(centers));
+  const std::optional<double> value = find_majority_value(centers, column, negligible_cost);
+  const std::optional<double> other_value = find_majority_value(others, column, negligible_cost);
+  return value && other_value ? std::optional(*other_value - *value) : std::nullopt;
 }
 
 }  // namespace coreset

@@ -52,7 +52,7 @@ void complete_permutation(std::vector<std::size_t>& order) {
 LabelOverlap::LabelOverlap(WeightedView rows, Float64MatrixView previous, Float64MatrixView centers,
                            const RowLabels& labels, const ColumnFactors& factors, ColumnFactors all_factors)
     : factors_(normalize_factors(factors)),
-      all_factors_(std::move(all_factors)),
+      omitted_factors_(std::move(all_factors)),
       scaled_previous_(scale_columns(previous, factors_)),
       scaled_centers_(scale_columns(centers, factors_)),
       equal_ids_(find_equal_rows(scaled_centers_, scaled_previous_)),
@@ -64,9 +64,9 @@ LabelOverlap::LabelOverlap(WeightedView rows, Float64MatrixView previous, Float6
       median_cost_(after_.find_median_cost()),
       neighbor_costs_(find_neighbor_costs(scaled_previous_)),
       negligible_cost_(kNegligibleCostShare * std::ranges::min(neighbor_costs_)) {
-  if (const double max_factor = std::ranges::max(factors); max_factor > 0) {
-    for (double& factor : all_factors_) factor /= max_factor;
-  }
+  const double max_factor = std::ranges::max(factors);
+  for (auto [omitted_factor, factor] : std::views::zip(omitted_factors_, factors))
+    omitted_factor = factor > 0 ? 0 : omitted_factor / (max_factor > 0 ? max_factor : 1);
 }
 
 std::array<std::size_t, 2> LabelOverlap::find_mismatch_columns() const {
@@ -126,7 +126,8 @@ LabelOverlap::Segment LabelOverlap::describe_segment(std::size_t center, std::sp
   for (const auto [id, weight] : overlaps) {
     const bool is_large = id == equal_id || 2 * weight > total_weight || weight >= min_stationary_weights[id];
     segment.overlaps.push_back({id, id == equal_id ? 2 * weight + kUnchangedRowCount * mean_weight : weight,
-                                is_large && contains_center(center, members, id, all_factors_)});
+                                is_large && contains_center(center, members, id, factors_) &&
+                                    contains_center(center, members, id, omitted_factors_)});
   }
   const std::uint32_t id = segment.main_id = std::ranges::max(segment.overlaps, {}, &Overlap::weight).id;
   const bool is_distant =

@@ -38,7 +38,8 @@ class LabelOverlap {
   struct Overlap {
     std::uint32_t id = 0;
     double weight = 0;
-    // Whether they are a large part of either segment, and the new one contains the earlier center in all columns.
+    // Whether they are a large part of either segment, and the new one contains the earlier center, both in the
+    // compared columns and in the omitted ones.
     bool is_stationary = false;
   };
   struct Segment {
@@ -55,7 +56,7 @@ class LabelOverlap {
   [[nodiscard]] std::vector<double> compute_min_stationary_weights() const;
 
   ColumnFactors factors_;
-  ColumnFactors all_factors_;
+  ColumnFactors omitted_factors_;  // Of the other columns, in the same units.
   Float64Matrix scaled_previous_;
   Float64Matrix scaled_centers_;
   // For each new center, the earlier one that it equals in the columns of `factors_`, or kNoCenter.

@@ -125,13 +125,25 @@ SegmentMatching match_segments(WeightedRows rows, EarlierSegments earlier, Float
   factors = normalize_factors(factors);
   const ColumnFactors all_factors = factors;
   omit_changed_constants(previous, centers, factors);
-  const bool has_new_constants = omit_new_constants(previous, centers, factors);
-  const LabelOverlap overlap(rows, previous, centers, labels, factors, all_factors);
+  std::optional<LabelOverlap> comparison(std::in_place, rows, previous, centers, labels, factors, all_factors);
+  // If most rows are described with such a column, the earlier centers that differ in it may have lost their rows.
+  const bool has_new_constants = !comparison->is_valid() && omit_new_constants(previous, centers, factors);
+  if (has_new_constants) comparison.emplace(rows, previous, centers, labels, factors, all_factors);
+  const LabelOverlap& overlap = *comparison;
   SegmentMatching matching = overlap.match_labels();
 
   if (const bool is_standardized = is_already_standardized(rows, earlier, centers);
       is_standardized || !overlap.is_valid()) {
     const std::array columns = overlap.find_mismatch_columns();
+    for (const std::size_t column : columns) {
+      const std::optional<double> shift =
+          find_majority_shift(scale_columns(previous, factors), scale_columns(centers.get_view(), factors), column);
+      if (!shift || is_standardized || factors[column] == 0) continue;
+      Float64Matrix shifted(previous);
+      for (std::size_t id = 0; id < previous.row_count; ++id) shifted.get_row(id)[column] += *shift / factors[column];
+      const LabelOverlap advanced(rows, shifted, centers, labels, factors, all_factors);
+      if (advanced.is_valid()) return advanced.match_labels();
+    }
     SegmentMismatch mismatch{columns.front(), is_standardized};
     // The other columns prove no ID, but give the best order if they pass the check.
     for (const std::size_t column : columns) {

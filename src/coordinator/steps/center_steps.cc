@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 #include <ranges>
+#include <set>
 #include <utility>
 
 #include "algorithm/clusters/center_arithmetic.h"
@@ -32,6 +33,8 @@ constexpr std::size_t kDriftRowCount = 30'000;
 constexpr std::size_t kDriftRowsPerCenter = 16;
 // Rows agree in a column if their deviation is below this share of their distance from the earlier centers in it.
 constexpr double kMaxConstantDeviation = 0.01;
+// Most standardized rows have a length within this factor of the root of their mean squared length.
+constexpr double kLengthRange = 4;
 
 // A stored coreset, scaled for the solver.
 class ScaledCoreset final : public CoresetSampler {
@@ -54,6 +57,16 @@ class ScaledCoreset final : public CoresetSampler {
   double value_scale_;
 };
 
+// Converts `row` from the standardization of `previous`, if any, to that of `transform`.
+void convert_row(std::span<double> row, const ColumnTransform& previous, const ColumnTransform& transform) {
+  for (std::size_t column = 0; column < transform.means.size(); ++column) {
+    const auto [mean, scale] =
+        previous.means.empty() ? std::pair(0.0, 1.0) : std::pair(previous.means[column], previous.scales[column]);
+    row[column] = (row[column] * scale + (mean - transform.means[column])) / transform.scales[column];
+  }
+  if (transform.is_cosine) normalize_center(row);
+}
+
 // Returns the centers of `source` in the units of a job with `message`, and relative to its origin.
 Float64Matrix convert_centers(const SourceJob& source, const proto::RowTransform& message) {
   Float64Matrix centers = source.centers;
@@ -63,17 +76,34 @@ Float64Matrix convert_centers(const SourceJob& source, const proto::RowTransform
   if (previous == transform) return centers;
   previous.restore_centers(centers);
   // Normalization has discarded the length that the conversion needs, so directions are compared as they are.
-  for (std::size_t row = 0; !previous.is_cosine && row < centers.get_row_count(); ++row) {
-    const std::span<double> center = centers.get_row(row);
-    for (std::size_t column = 0; column < transform.means.size(); ++column) {
-      const auto [mean, scale] =
-          previous.means.empty() ? std::pair(0.0, 1.0) : std::pair(previous.means[column], previous.scales[column]);
-      center[column] = (center[column] * scale + (mean - transform.means[column])) / transform.scales[column];
-    }
-    if (transform.is_cosine) normalize_center(center);
-  }
+  for (std::size_t row = 0; !previous.is_cosine && row < centers.get_row_count(); ++row)
+    convert_row(centers.get_row(row), previous, transform);
   translate_rows(centers, transform.origin, -1);
   return transform.means.empty() ? std::move(centers) : scale_centers(centers, 1);
+}
+
+// New means and scales turn the direction of a standardized row, the more the shorter it is, and unit rows lack their
+// lengths. Returns the IDs whose rows may have turned from their direction in `source` to another of `centers`.
+std::vector<std::uint32_t> find_turned_ids(const SourceJob& source, const proto::RowTransform& message,
+                                           Float64MatrixView centers) {
+  const ColumnTransform previous = decode_transform(source.result.transform(), centers.dimension);
+  const ColumnTransform transform = decode_transform(message, centers.dimension);
+  if (!previous.is_cosine || previous.means.empty() || previous == transform) return {};
+  const auto find_ids = [&](const Float64Matrix& rows) {
+    return find_nearest_centers(convert_matrix<float>(rows.get_view()), centers).labels;
+  };
+  const auto unturned_ids = find_ids(source.centers);
+  std::vector<std::uint32_t> ids;
+  // The mean squared length is the dimension. Cells are convex, so the lengths in between need no check.
+  for (const double length_factor : {1 / kLengthRange, kLengthRange}) {
+    Float64Matrix turned = source.centers;
+    scale_values(turned.get_mutable_view(), length_factor * std::sqrt(centers.dimension));
+    for (std::size_t id = 0; id < turned.get_row_count(); ++id) convert_row(turned.get_row(id), previous, transform);
+    for (const auto [id, turned_id] : std::views::enumerate(find_ids(turned) | std::views::take(centers.row_count))) {
+      if (turned_id != unturned_ids[id] && turned_id != id) ids.push_back(id);
+    }
+  }
+  return ids;
 }
 
 // Returns the moments of rows that lie on `centers`, which have the cluster sizes of `result`.
@@ -138,7 +168,9 @@ Float64Matrix keep_segment_ids(Float64MatrixView centers, const SourceJob& sourc
   Float64Matrix ordered = gather_rows<double>(centers, matching.order);
 
   proto::Drift& drift = *result.mutable_drift();
-  drift.mutable_relocated_ids()->Assign(matching.relocated_ids.begin(), matching.relocated_ids.end());
+  std::set relocated_ids(std::from_range, matching.relocated_ids);
+  relocated_ids.insert_range(find_turned_ids(source, transform, ordered));
+  drift.mutable_relocated_ids()->Assign(relocated_ids.begin(), relocated_ids.end());
   for (std::size_t id = 0; id < std::min(previous.get_row_count(), centers.row_count); ++id) {
     const double cost = compute_float64_cost(previous.get_row(id), ordered.get_row(id));
     drift.add_distances(transform.should_normalize() ? cost / 2 : std::sqrt(cost));
@@ -198,13 +230,15 @@ InitialCenters prepare_initial_centers(const SourceJob* warm_start, const proto:
 }
 
 FinishedCenters finish_centers(const proto::JobSetup& job, const proto::RowTransform& transform,
-                               const SourceJob* warm_start, const RefinedCenters& clusters, CoresetSampler& coreset,
-                               double noise_cost) {
+                               const SourceJob* warm_start, const RefinedCenters& clusters,
+                               const std::optional<ExactFit>& exact_fit, CoresetSampler& coreset, double noise_cost) {
   const double value_scale = compute_value_scale(job.max_magnitude());
   proto::JobResult result;
-  Float64Matrix centers = clusters.centers;
+  Float64Matrix centers = exact_fit ? exact_fit->centers : clusters.centers;
   scale_values(centers.get_mutable_view(), 1 / value_scale);
-  result.mutable_cluster_sizes()->Assign(clusters.weights.begin(), clusters.weights.end());
+  const std::vector<double>& weights = exact_fit ? exact_fit->weights : clusters.weights;
+  result.mutable_cluster_sizes()->Assign(weights.begin(), weights.end());
+  if (exact_fit) result.mutable_exact_fit();
   if (warm_start != nullptr)
     centers = keep_segment_ids(centers, *warm_start, transform, coreset, value_scale, noise_cost, result);
   return {std::move(centers), std::move(result)};
@@ -221,7 +255,9 @@ proto::JobResult recluster_coreset(JobOperation& operation, const proto::JobSetu
                                                   sum_weighted_squares(source.centers, result.cluster_sizes()));
   }
   ScaledCoreset coreset(source.coreset_blobs, job);
-  const SolverOptions options = make_solver_options(job);
+  SolverOptions options = make_solver_options(job);
+  // Further centers would separate different roundings of one row.
+  if (result.has_exact_fit()) options.k = std::min<std::size_t>(options.k, result.exact_fit().center_count());
   const double value_scale = coreset.get_value_scale();
   const double cost_scale = (result.transform().should_normalize() ? 2 : 1) * value_scale * value_scale;
   ReclusterStarts starts{merge_source_centers(source, options, value_scale), cost_scale * result.estimated_cost()};

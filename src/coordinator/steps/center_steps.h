@@ -1,5 +1,8 @@
 #pragma once
 
+#include <optional>
+
+#include "algorithm/sampling/exact_fit.h"
 #include "algorithm/solver/refined_centers.h"
 #include "coordinator/relay_client/job_operation.h"
 #include "coordinator/steps/solve_step.h"
@@ -18,14 +21,15 @@ namespace coreset {
 struct FinishedCenters {
   // Without the value scale, in the order of the IDs of `warm_start`.
   Float64Matrix centers;
-  // Has only the cluster sizes and the drift.
+  // Has only the cluster sizes, the drift, and an empty exact_fit if there is one.
   proto::JobResult result;
 };
 
 // `noise_cost` is the mean squared quantization error of the scaled rows of `coreset`.
 [[nodiscard]] FinishedCenters finish_centers(const proto::JobSetup& job, const proto::RowTransform& transform,
                                              const SourceJob* warm_start, const RefinedCenters& clusters,
-                                             CoresetSampler& coreset, double noise_cost);
+                                             const std::optional<ExactFit>& exact_fit, CoresetSampler& coreset,
+                                             double noise_cost);
 
 // Solves for job.k() centers on the coreset of `source`.
 [[nodiscard]] proto::JobResult recluster_coreset(JobOperation& operation, const proto::JobSetup& job,

@@ -101,7 +101,7 @@ proto::JobResult cluster_rows(JobOperation& operation, RegionClients& regions, s
   const proto::RowTransform& transform = outcome.transform;
   const ColumnTransform column_transform = decode_transform(transform, job.dimension());
   steps.store_plan(outcome, result);
-  const RoundingOutcome rounding = check_rounding_errors(job, measured, outcome, result.estimated_cost());
+  check_rounding_errors(job, measured, outcome, result.estimated_cost(), result.has_exact_fit());
   result.set_has_float64_coreset(
       needs_float64_coreset(transform, outcome.total_weight, result.estimated_cost(), job.epsilon()));
   if (!column_transform.origin.empty())
@@ -115,9 +115,9 @@ proto::JobResult cluster_rows(JobOperation& operation, RegionClients& regions, s
   result.set_zero_vector_count(job.row_count() - outcome.row_count);
   // Between unit vectors, the squared distance is twice the cosine distance.
   const double cost_factor = transform.should_normalize() ? 0.5 : 1;
-  if (rounding.is_exact_fit) {
+  if (result.has_exact_fit()) {
     result.mutable_exact_fit()->set_center_count(result.center_count());
-    result.mutable_exact_fit()->set_rounding_cost(cost_factor * rounding.rounding_cost);
+    result.mutable_exact_fit()->set_rounding_cost(cost_factor * estimate_rounding_cost(job, measured));
   }
   result.set_estimated_cost(cost_factor * result.estimated_cost());
   return result;

@@ -117,7 +117,7 @@ std::optional<std::string> ReservoirSteps::find_renewal_reason(const ReservoirOu
   try {
     check_final_centers(outcome.plan, cost, estimated_error);
     // The errors depend on the plan's origin and rates, so a new plan may avoid the refusal.
-    std::ignore = check_rounding_errors(job_, get_measured(), outcome, cost);
+    check_rounding_errors(job_, get_measured(), outcome, cost, /*is_exact_fit=*/cost == 0);
   } catch (const StalePlan& stale) {
     return stale.reason;
   } catch (const Error&) {

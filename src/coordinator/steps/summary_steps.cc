@@ -138,8 +138,9 @@ std::expected<proto::JobResult, std::string> summarize_reservoirs(JobOperation& 
   std::optional<CalibrateStep> calibration(std::in_place, operation, *transfer,
                                            reservoirs.inherited_headers.empty() ? nullptr : inputs.sources.plan_source);
   const auto finish_clusters = [&](const RefinedCenters& clusters) {
-    return finish_centers(job, inputs.transform, inputs.sources.warm_start, clusters, *transfer,
-                          transfer->get_delivered_error().noise_cost / reservoirs.total_weight);
+    return finish_centers(job, inputs.transform, inputs.sources.warm_start, clusters,
+                          find_exact_fit(job, inputs.reservoir_steps.get_measured(), reservoirs, clusters, *transfer),
+                          *transfer, transfer->get_delivered_error().noise_cost / reservoirs.total_weight);
   };
   std::optional<FinishedCenters> finished;  // Of the refined warm solution, until another one or another coreset wins.
   RefineOutcome refined;

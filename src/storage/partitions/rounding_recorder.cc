@@ -1,11 +1,20 @@
 #include "storage/partitions/rounding_recorder.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 #include "base/bytes.h"
+#include "base/hash.h"
 
 namespace coreset {
+namespace {
+
+constexpr std::size_t kRecentValueCount = 16384;
+// A smaller difference may be that between a decimal number and its float32 copy. Distinct integers are never equal.
+constexpr double kMinMergedDifference = 1;
+
+}  // namespace
 
 RoundingRecorder::RoundingRecorder(FileSystem& file_system, std::filesystem::path path, std::size_t dimension)
     : file_system_(file_system),
@@ -13,7 +22,27 @@ RoundingRecorder::RoundingRecorder(FileSystem& file_system, std::filesystem::pat
       dimension_(dimension),
       ranges_(dimension),
       squared_error_sums_(dimension),
-      first_remainders_(dimension) {}
+      first_remainders_(dimension),
+      has_merged_values_(dimension),
+      recent_checksums_(kRecentValueCount / dimension + 1),
+      recent_errors_(recent_checksums_.size(), dimension) {}
+
+void RoundingRecorder::detect_merged_rows(MatrixView rows, std::span<const double> errors) {
+  for (std::size_t row = 0; row < rows.row_count; ++row) {
+    const std::uint64_t checksum = compute_checksum(rows.get_row(row));
+    const std::size_t slot = checksum % recent_checksums_.size();
+    const std::span<const double> row_errors = errors.subspan(row * dimension_, dimension_);
+    const std::span<double> recent_errors = recent_errors_.get_row(slot);
+    if (std::exchange(recent_checksums_[slot], checksum) != checksum) {
+      std::ranges::copy(row_errors, recent_errors.begin());
+      continue;
+    }
+    for (std::size_t column = 0; column < dimension_; ++column) {
+      if (std::abs(row_errors[column] - recent_errors[column]) >= kMinMergedDifference)
+        has_merged_values_[column] = true;
+    }
+  }
+}
 
 void RoundingRecorder::add_ranges(MatrixView rows, std::span<const double> errors) {
   for (std::size_t row = 0; row < rows.row_count; ++row) {
@@ -27,6 +56,7 @@ void RoundingRecorder::add_batch(std::uint64_t first_row, MatrixView rows, std::
                                  std::span<const double> weights) {
   row_count_ += rows.row_count;
   add_ranges(rows, errors);
+  detect_merged_rows(rows, errors);
   for (std::size_t row = 0; row < rows.row_count; ++row) {
     const double weight = weights.empty() ? 1 : weights[row];
     std::ranges::transform(squared_error_sums_, errors.subspan(row * dimension_, dimension_),
@@ -99,14 +129,20 @@ void RoundingRecorder::apply_origin(std::uint64_t first_row, MutableMatrixView r
       sum += (weights.empty() ? 1 : weights[row]) * error * error;
     }
     squared_error_sums_[column] = sum;
+    has_merged_values_[column] = false;
   }
   subtract_origin(rows, errors, origin);
 }
 
-std::vector<double> RoundingRecorder::finish_rows() {
+std::vector<proto::StoredRounding> RoundingRecorder::finish_rows() {
   if (file_) file_system_.remove_file(path_);
   clear_if_zero(squared_error_sums_);
-  return std::move(squared_error_sums_);
+  std::vector<proto::StoredRounding> columns(squared_error_sums_.size());
+  for (std::size_t column = 0; column < columns.size(); ++column) {
+    columns[column].set_squared_error_sum(squared_error_sums_[column]);
+    columns[column].set_has_merged_values(has_merged_values_[column]);
+  }
+  return columns;
 }
 
 }  // namespace coreset

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "features/origin.h"
+#include "proto/manifest.pb.h"
 #include "storage/file_system/file_system.h"
 
 namespace coreset {
@@ -34,8 +35,8 @@ class RoundingRecorder {
   void apply_origin(std::uint64_t first_row, MutableMatrixView rows, std::span<const double> weights,
                     std::span<const double> origin);
 
-  // Removes the file. Returns each column's weighted sum of squared errors, or nothing if all are 0.
-  std::vector<double> finish_rows();
+  // Removes the file. Returns one entry per column, or nothing if no value has an error.
+  std::vector<proto::StoredRounding> finish_rows();
 
  private:
   // Consecutive rows whose errors in `columns` are in the file, row by row.
@@ -47,6 +48,7 @@ class RoundingRecorder {
   };
 
   void add_ranges(MatrixView rows, std::span<const double> errors);
+  void detect_merged_rows(MatrixView rows, std::span<const double> errors);
   // Returns 0 for each error that the file lacks.
   [[nodiscard]] std::vector<double> read_errors(std::uint64_t first_row, std::size_t row_count) const;
 
@@ -57,6 +59,10 @@ class RoundingRecorder {
   ColumnRanges ranges_;
   std::vector<double> squared_error_sums_;
   std::vector<double> first_remainders_;  // The first row's source values minus their float64 roundings.
+  std::vector<bool> has_merged_values_;
+  // A direct-mapped cache of recent rows' errors, by the checksums of their roundings.
+  std::vector<std::uint64_t> recent_checksums_;
+  Float64Matrix recent_errors_;
   std::unique_ptr<File> file_;
   std::uint64_t size_bytes_ = 0;
   std::vector<ErrorRun> runs_;

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <map>
 #include <numeric>
+#include <set>
 
 #include "base/error.h"
 #include "base/object_uri.h"
@@ -200,6 +201,23 @@ std::vector<double> Snapshot::sum_rounding_errors() const {
     }
   }
   return columns;
+}
+
+std::vector<std::size_t> Snapshot::find_merged_columns() const {
+  std::set<std::size_t> columns;
+  for (const auto& partition : partitions_) {
+    for (const auto [index, column] : std::views::enumerate(partition->get_entry().layout().column_rounding())) {
+      if (column.has_merged_values()) columns.insert(index);
+    }
+  }
+  return {std::from_range, columns};
+}
+
+std::uint64_t Snapshot::count_lossy_rows() const {
+  std::uint64_t row_count = 0;
+  for (const auto& partition : partitions_)
+    row_count += partition->get_entry().layout().allows_precision_loss() ? partition->get_entry().row_count() : 0;
+  return row_count;
 }
 
 std::vector<IngestedFile> Snapshot::list_files() const {

@@ -36,6 +36,10 @@ class Snapshot final : public SegmentSource {
   // Returns each column's weighted sum of squared rounding errors, or nothing if all are 0. Estimated for rows that
   // format 1 copied.
   [[nodiscard]] std::vector<double> sum_rounding_errors() const;
+  // Returns the columns in which rounding was seen to merge distinct rows of a partition.
+  [[nodiscard]] std::vector<std::size_t> find_merged_columns() const;
+  // Counts the rows that were ingested with allow_precision_loss.
+  [[nodiscard]] std::uint64_t count_lossy_rows() const;
   // Returns the input files that have rows, in row order.
   [[nodiscard]] std::vector<IngestedFile> list_files() const;
   [[nodiscard]] proto::LabelHeader make_label_header() const;

@@ -103,11 +103,11 @@ class PartitionWriter {
     append_value(source_bytes, rounded_term_sum_);
     entry_.set_digest(rounded_term_sum_ == 0 ? entry_.float32_digest() : compute_digest(source_bytes));
     entry_.set_row_set_hash(view_bytes(row_set_hash_.lanes));
+    layout_.set_allows_precision_loss(options_.reader.allow_precision_loss);
     if (!rounding_) return;
     if (!rounding_->choose_origin().empty()) apply_origin(*rounding_);
-    for (const double squared_error_sum : rounding_->finish_rows()) {
-      if (!options_.reader.allow_precision_loss)
-        layout_.add_column_rounding()->set_squared_error_sum(squared_error_sum);
+    for (proto::StoredRounding& column : rounding_->finish_rows()) {
+      if (!layout_.allows_precision_loss()) *layout_.add_column_rounding() = std::move(column);
     }
   }
 
