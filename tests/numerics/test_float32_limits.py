@@ -38,7 +38,7 @@ def test_rare_rows_that_are_close_keep_their_centers(fleet):
 
 def test_standardized_column_below_the_range_of_float32_is_no_constant(tmp_path):
     np.save(tmp_path / "rows.npy", np.c_[1e-50 * (1 + np.arange(300) % 2), make_rows(300)])
-    with pytest.raises(coreset.InvalidArgumentError, match="column_index=0.*below the range of float32"):
+    with pytest.raises(coreset.InvalidArgumentError, match=r"column_index=0.*below the range of float32"):
         coreset.CoresetKMeans(1, standardize=True, thread_count=2).fit(tmp_path / "rows.npy")
 
 
