@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <linux/limits.h>
+#include <sys/file.h>
 #include <sys/stat.h>
 #include <sys/xattr.h>
 #include <unistd.h>
@@ -42,7 +43,38 @@ fs::path find_replaceable_target(const fs::path& path) {
   return target;
 }
 
+// Of the names of all temporary files for `target_path`.
+std::string make_temporary_prefix(const fs::path& target_path) {
+  return fmt::format(".coreset-{:016x}", compute_checksum(target_path.filename().native()));
+}
+
+void sync_parent_directory(const fs::path& path) {
+  const FileDescriptor directory(::open(path.parent_path().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  // A directory without read permission cannot be synced.
+  if (directory.is_open() ? ::fsync(directory.get()) != 0 : errno != EACCES) check_error_number(errno, "write", path);
+}
+
 }  // namespace
+
+void create_parent_directories(const fs::path& path) {
+  const fs::path directory = path.parent_path();
+  std::error_code error;
+  if (directory.empty() || fs::is_directory(directory, error)) return;
+  create_parent_directories(directory);
+  fs::create_directory(directory, error);
+  check_error_number(error.value(), "create", directory);
+  sync_parent_directory(fs::absolute(directory));
+}
+
+fs::path make_temporary_path(const fs::path& target_path) {
+  return target_path.parent_path() /
+         fmt::format("{}-{}-{:08x}.tmp", make_temporary_prefix(target_path), ::gettid(), std::random_device()());
+}
+
+FileDescriptor lock_temporary_path(const fs::path& path) {
+  FileDescriptor file(::open(path.c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
+  return file.is_open() && ::flock(file.get(), LOCK_EX | LOCK_NB) == 0 ? std::move(file) : FileDescriptor();
+}
 
 void copy_access_rights(const fs::path& replaced_path, const fs::path& path) {
   struct stat status{};
@@ -72,14 +104,14 @@ OutputFile::OutputFile(fs::path path, std::optional<fs::perms> permissions)
   }
   std::error_code error;
   const mode_t initial_mode = permissions || fs::exists(target_path_, error) ? 0600 : 0666;
-  temporary_path_ =
-      target_path_.parent_path() / fmt::format(".coreset-{}-{:08x}.tmp", ::gettid(), std::random_device()());
+  temporary_path_ = make_temporary_path(target_path_);
   const int descriptor = check_system_call(
       ::open(temporary_path_.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, initial_mode), "write", path_);
   const boost::scope::scope_fail discard_on_failure([&] {
     ::close(descriptor);
     discard_file();
   });
+  temporary_lock_ = lock_temporary_path(temporary_path_);
   if (permissions) {
     check_success(::fchmod(descriptor, static_cast<mode_t>(*permissions)) == 0);
   } else {
@@ -102,18 +134,24 @@ void OutputFile::append_bytes(std::string_view bytes) {
 
 // Gives the temporary file a name by which later commits find it, and removes those of earlier commits, whose renames
 // then fail. Of two commits, at least one sees the other's file or its result. No lock could do that, since a frozen
-// host would keep it.
+// host would keep it. Also removes what killed processes have left before their commits.
 void OutputFile::fence_other_commits() {
   const fs::path directory = target_path_.parent_path();
-  const std::string prefix = fmt::format(".coreset-{:016x}", compute_checksum(target_path_.filename().native()));
+  const std::string prefix = make_temporary_prefix(target_path_);
   const fs::path own_path = directory / (prefix + temporary_path_.filename().native());
   check_success(std::rename(temporary_path_.c_str(), own_path.c_str()) == 0);
   temporary_path_ = own_path;
   std::error_code error;
   for (fs::directory_iterator entry(directory, fs::directory_options::skip_permission_denied, error);
        !error && entry != fs::directory_iterator(); entry.increment(error)) {
-    if (entry->path() == own_path || !entry->path().filename().native().starts_with(prefix)) continue;
-    check_success(::unlink(entry->path().c_str()) == 0 || errno == ENOENT);
+    const std::string name = entry->path().filename();
+    if (entry->path() == own_path || !name.starts_with(prefix)) continue;
+    if (name.starts_with(prefix + ".")) {
+      check_success(::unlink(entry->path().c_str()) == 0 || errno == ENOENT);
+    } else if (lock_temporary_path(entry->path()).is_open()) {
+      std::error_code ignored_error;
+      fs::remove_all(entry->path(), ignored_error);
+    }
   }
   check_error_number(error.value(), "list", directory);
 }
@@ -135,10 +173,7 @@ void OutputFile::commit(Durability durability, const std::function<bool()>& shou
   }
   check_success(is_renamed);
   temporary_path_.clear();
-  if (durability == Durability::kUnsynced) return;
-  const FileDescriptor directory(::open(target_path_.parent_path().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  // A directory without read permission cannot be synced.
-  check_success(directory.is_open() ? ::fsync(directory.get()) == 0 : errno == EACCES);
+  if (durability == Durability::kSynced) sync_parent_directory(target_path_);
 }
 
 void OutputFile::check_success(bool has_succeeded) const {

@@ -7,11 +7,22 @@
 #include <optional>
 #include <string_view>
 
+#include "base/file_descriptor.h"
+
 namespace coreset {
 
 // Gives the file `path` the mode, owner, group and access control list of `replaced_path`, if that is a regular file.
 // If this user may not set that group, the group gets no access. Throws like check_error_number.
 void copy_access_rights(const std::filesystem::path& replaced_path, const std::filesystem::path& path);
+
+// Creates the missing ancestors of `path` durably. Throws like check_error_number.
+void create_parent_directories(const std::filesystem::path& path);
+
+// Returns a new, hidden name beside `target_path`. A commit to that path with `should_replace` removes the file or
+// directory of that name, unless lock_temporary_path shows that its process still runs.
+[[nodiscard]] std::filesystem::path make_temporary_path(const std::filesystem::path& target_path);
+// The descriptor is not open if the path is missing or locked.
+[[nodiscard]] FileDescriptor lock_temporary_path(const std::filesystem::path& path);
 
 // Writes a temporary file beside `path` and renames it on commit(), so that `path` never holds partial output. A
 // symbolic link stays, and its target is replaced. A device, a pipe or a descriptor, such as /dev/stdout, is written
@@ -43,6 +54,7 @@ class OutputFile {
   std::filesystem::path path_;
   std::filesystem::path target_path_;
   std::filesystem::path temporary_path_;  // Empty after commit() and when `path_` is written directly.
+  FileDescriptor temporary_lock_;
   std::FILE* stream_ = nullptr;
 };
 

@@ -54,6 +54,19 @@ TEST_F(OutputFileTest, CommitThatPausesAfterItsCheckDoesNotReplaceAnOutputThatOv
   EXPECT_EQ(std::ranges::distance(fs::directory_iterator(get_path(""))), 2);
 }
 
+TEST_F(OutputFileTest, OrderedCommitRemovesTheTemporaryFilesOfKilledProcessesOnly) {
+  const fs::path path = get_path("new/directory/labels");
+  create_parent_directories(path);
+  const fs::path abandoned_path = make_temporary_path(path);
+  fs::create_directories(abandoned_path / "labels");
+  OutputFile running(path);
+  running.append_bytes("running");
+  OutputFile(path).commit(OutputFile::Durability::kSynced, [] { return true; });
+  EXPECT_FALSE(fs::exists(abandoned_path));
+  running.commit();
+  EXPECT_EQ(read_text(path), "running");
+}
+
 TEST_F(OutputFileTest, ReplacedFileKeepsItsPermissions) {
   const fs::path path = write_file("labels", "old");
   fs::permissions(path, fs::perms::owner_read | fs::perms::owner_write);

@@ -11,6 +11,7 @@
 #include "base/object_uri.h"
 #include "formats/input_listing.h"
 #include "formats/input_tree.h"
+#include "formats/output_file.h"
 
 namespace coreset {
 namespace {
@@ -126,8 +127,7 @@ fs::path prepare_output_path(const NodeConfig& site, std::string_view pattern) {
   std::error_code error;
   check_argument(!fs::exists(path, error) || fs::is_regular_file(path, error),
                  "cannot write output={}: expected a regular file or none", path.string());
-  fs::create_directories(path.parent_path(), error);
-  check_error_number(error.value(), "create", path.parent_path());
+  create_parent_directories(path);
   return path;
 }
 

@@ -12,6 +12,7 @@
 #include "base/partition_order.h"
 #include "cli/coreset/run_input.h"
 #include "formats/arrow/parquet_writer.h"
+#include "formats/output_file.h"
 #include "site/row_labeling.h"
 #include "storage/partitions/object_files.h"
 
@@ -215,13 +216,14 @@ LabelExportResult export_store_labels(SegmentStore& store, std::uint64_t site_ro
   const std::filesystem::path temporary_prefix = is_object_uri(request.output_path)
                                                      ? std::filesystem::temp_directory_path() / "coreset-labels"
                                                      : request.output_path;
-  const std::string temporary_directory =
-      fmt::format("{}.{:016x}.tmp", temporary_prefix.string(), runtime.generate_identifier());
+  const std::filesystem::path temporary_directory = make_temporary_path(temporary_prefix);
   const boost::scope::scope_exit remove_temporary_directory([&] {
     std::error_code ignored_error;
     std::filesystem::remove_all(temporary_directory, ignored_error);
   });
   const bool is_recomputed = site_row_count > 0 && !store.locate_labels().has_labels(request.job_id);
+  if (is_recomputed) get_system_file_system().create_directory(temporary_directory);
+  const FileDescriptor temporary_lock = lock_temporary_path(temporary_directory);
   const SiteLabels labels{
       .site = store.get_site(),
       .row_count = site_row_count,
