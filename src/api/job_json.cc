@@ -266,6 +266,11 @@ Json encode_report(const proto::JobRecord& record) {
   report["format_version"] = 1;
   report["versions"] = encode_array(record.versions().versions(), encode_site_version);
   report["feature_names"] = encode_array(record.schema().feature_names(), std::identity());
+  // So that a model refuses the files of its ingest unless their columns are reordered again.
+  if (const std::string& order = record.schema().column_order();
+      report["feature_names"].empty() && order != kFileColumnOrder) {
+    for (const auto name : order | std::views::split(',')) report["feature_names"].push_back(std::string_view(name));
+  }
   report["tensor_layout"] = encode_name(record.schema().tensor_layout());
   report["id_format"] = encode_name(record.schema().id_format());
   report["vector_column"] = encode_name(record.schema().vector_column());

@@ -84,6 +84,31 @@ def test_tensors_are_read_in_their_logical_order(tmp_path, storage, shape, permu
     np.testing.assert_allclose(model.cluster_centers_[0], tensors[0].ravel(), atol=1e-4)
 
 
+@pytest.mark.parametrize("storage", ["memory", "parquet"])
+def test_model_takes_permuted_tensors_only_if_it_has_their_layout(tmp_path, storage):
+    tensors = np.random.default_rng(0).normal(size=(50, 2, 3)).astype(np.float32)
+    table = make_tensor_table(tensors, [1, 0])
+    source = store_table(table, tmp_path, storage)
+    model = coreset.CoresetKMeans(4, thread_count=2).fit(source)
+    model.save(tmp_path / "model.cbor")
+    np.testing.assert_array_equal(coreset.CoresetKMeans.load(tmp_path / "model.cbor").predict(source), model.labels_)
+    with pytest.raises(coreset.InvalidArgumentError, match="as in the model; transpose them"):
+        model.predict(make_tensor_table(tensors.transpose(0, 2, 1), [0, 1]))
+    # A release that ignored permutations read these lists.
+    model.fit(pa.table({"image": table["image"].chunk(0).storage}))
+    with pytest.raises(coreset.InvalidArgumentError, match="records no tensor layout"):
+        model.predict(source)
+
+
+def test_permuted_tensors_are_not_added_to_rows_of_an_unknown_order(fleet):
+    table = make_tensor_table(np.random.default_rng(0).normal(size=(50, 2, 3)).astype(np.float32), [1, 0])
+    fleet.ingest_rows(fleet.A, pa.table({"image": table["image"].chunk(0).storage}), partition="1")
+    with pytest.raises(coreset.InvalidArgumentError, match="have no tensor layout"):
+        fleet.ingest_rows(fleet.A, table, partition="2")
+    fleet.ingest_rows(fleet.A, table, partition="2", replace=True)
+    assert fleet.ingest_rows(fleet.A, table[:20], partition="3")["added_row_count"] == 20
+
+
 @pytest.mark.parametrize("storage", ["memory", "parquet", "arrow"])
 def test_unknown_extension_type_needs_the_option(tmp_path, storage):
     frame = pd.DataFrame({"month": pd.period_range("2030-01", periods=4, freq="M"), "spend": [1.0, 2.0, 3.0, 4.0]})

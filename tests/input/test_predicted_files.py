@@ -1,7 +1,5 @@
 """`predict` labels the files that its model was fitted on."""
 
-from contextlib import suppress
-
 import numpy as np
 import pandas as pd
 import pytest
@@ -33,15 +31,18 @@ def test_windows_1252_header_is_matched_with_the_model(rows, tmp_path):
     np.testing.assert_array_equal(predict_labels(path, tmp_path / "model"), expected_labels)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a dataset keeps no order of columns without names")
 def test_file_without_a_header_gets_no_wrong_labels_after_its_ingest_reordered_the_columns(fleet, rows, tmp_path):
     np.savetxt(path := tmp_path / "rows.csv", rows[:, ::-1], delimiter=",")
     fleet.ingest_rows(fleet.A, path, feature_columns=[f"f{index}" for index in reversed(range(6))])
+    for site in (fleet.A, fleet.B):
+        fleet.ingest_rows(site, rows[:100] + 1)
     job_id = fleet.run_job(4, allow_empty_sites=True)["job_id"]
     fleet.run_command("fetch", job_id, output_directory=tmp_path / "model")
     expected_labels = np.square(rows[:, None] - fleet.client.fetch_centers(job_id)).sum(axis=2).argmin(axis=1)
-    with suppress(CommandError):
-        np.testing.assert_array_equal(predict_labels(path, tmp_path / "model"), expected_labels)
+    with pytest.raises(CommandError, match="pass --feature-columns f5,f4,f3,f2,f1,f0"):
+        predict_labels(path, tmp_path / "model")
+    labels = predict_labels(path, tmp_path / "model", feature_columns="f5,f4,f3,f2,f1,f0")
+    np.testing.assert_array_equal(labels, expected_labels)
 
 
 def test_uint64_ids_return_as_integers(rows, tmp_path):

@@ -142,6 +142,15 @@ def test_run_ignores_markers_but_refuses_rows_outside_a_site(input_directory, tm
         path.unlink()
 
 
+def test_run_ignores_a_file_beside_the_regions_only_if_it_has_other_columns(input_directory, tmp_path):
+    (input_directory / "sites.csv").write_text("site,area\na,120\n")
+    np.save(input_directory / "scores.npy", np.ones((7, 2)))
+    assert run_job(input_directory, tmp_path / "output", k=4).report["point_count"] == 1500
+    np.save(input_directory / "today.npy", np.ones((7, 6)))
+    with pytest.raises(CommandError, match=r"today\.npy belongs to no site"):
+        run_job(input_directory, tmp_path / "output", k=4)
+
+
 def test_output_directory_inside_the_input_never_leaves_out_rows(input_directory):
     for name in ("east", "east/a"):
         with pytest.raises(CommandError, match="would be left out"):

@@ -11,4 +11,4 @@ A last row is also refused if it alone, after three or more rows, has an empty f
 
 **Test.** `test_feature_selection.py`.
 
-**Cost.** An ingest of scalar columns from Parquet decodes all text columns. A group without a name that is sorted last must be moved up.
+**Cost.** An ingest of scalar columns from Parquet decodes all text columns: reading a million rows of 20 floats and 4 strings took 0.63 CPU seconds instead of 0.36. A group without a name that is sorted last must be moved up.

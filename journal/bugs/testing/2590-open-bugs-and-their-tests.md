@@ -41,7 +41,6 @@ The causes come from reading the code.
 |---|---|---|
 | Large close values beside 0 are merged | That column gets no origin ([1600](../../decisions/input/1600-origins-before-rounding.md)) | `test_float32_limits.py` |
 | An export with fewer digits counts twice | Appends are compared by their values | `test_decimal_exports.py` |
-| `predict` ignores an ingest's order of unnamed columns; uint64 IDs return as text | A dataset stores neither that order nor that type | `test_predicted_files.py` |
 | Every ID is given up after late rows, or a changed constant under cosine | Only constant columns are omitted ([1620](../../decisions/centers/1620-segment-ids-by-overlap.md)) | `test_advancing_columns.py` |
 | Chosen rows avoid the sample | The hash and an inherited projection can be computed ([1301](../coreset/1301-open-rows-chosen-by-their-hash.md)) | `test_chosen_rows.py`; the projection was not reproduced |
 | A rollback of a site and the log loses an ingest | No witness remains | `test_diverged_disks.py` |

@@ -8,6 +8,7 @@
 #include "base/object_uri.h"
 #include "cli/coreset/fetch.h"
 #include "formats/arrow/input_checks.h"
+#include "formats/arrow/open_row_reader.h"
 #include "formats/input_listing.h"
 #include "formats/input_tree.h"
 #include "synthetic/synthetic_export.h"
@@ -89,6 +90,38 @@ RunInput scan_single_site(const std::vector<Path>& paths, const Path& output_dir
   return {.regions = {{"local", {site}}}, .sites = {{site, list_input_files(paths, output_directory, has_rows)}}};
 }
 
+// Returns nothing unless `options` read a row from the file.
+auto read_columns(const Path& path, ReaderOptions options) {
+  using Columns = std::tuple<std::size_t, std::vector<std::string>, std::string>;
+  options.report_features = nullptr;
+  options.skip_invalid_rows = true;
+  try {
+    const std::unique_ptr<RowReader> reader = open_row_reader(path, options);
+    if (RowBatch batch; reader->read_batch(batch))
+      return std::optional<Columns>(
+          {reader->get_dimension(), reader->get_feature_names(), reader->get_vector_column_name()});
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::kInvalidArgument) throw;
+  }
+  return std::optional<Columns>();
+}
+
+// A file beside the region directories may describe the sites, but one with their columns holds rows like theirs.
+void check_ignored_files_hold_no_rows(const RunInput& input, const ReaderOptions& options) {
+  for (const Path& path : input.ignored_files) {
+    const auto columns = has_data_extension(path) ? read_columns(path, options) : std::nullopt;
+    if (!columns) continue;
+    for (const Path& site_path : input.sites | std::views::transform(&SiteInput::files) | std::views::join) {
+      const auto site_columns = read_columns(site_path, options);
+      check_argument(columns != site_columns,
+                     "file={} belongs to no site, but has the columns of file={}; move it into a site's directory or "
+                     "out of INPUT, or pass the entries of INPUT as arguments to read them as one site",
+                     path.string(), site_path.string());
+      if (site_columns) break;
+    }
+  }
+}
+
 bool has_site_directories(const Path& path, const Path& output_directory) {
   return is_input_directory(path) &&
          std::ranges::any_of(list_entries(path, output_directory).directories, [&](const Path& region_path) {
@@ -108,6 +141,7 @@ RunInput scan_run_input(const std::vector<Path>& locations, const Path& output_d
                          ? scan_regions(paths.front(), output_directory, has_rows)
                          : scan_single_site(paths, output_directory, has_rows);
     check_parquet_summaries(paths);
+    check_ignored_files_hold_no_rows(input, options);
     check_argument(std::ranges::any_of(input.sites, [](const SiteInput& site) { return !site.files.empty(); }),
                    "input_directory={} holds no rows; expected files, or the layout INPUT/<region>/<site>/<files>",
                    paths.front().string());

@@ -18,13 +18,13 @@ struct SiteInput {
 struct RunInput {
   std::vector<LocalRegion> regions;
   std::vector<SiteInput> sites;
-  // The files outside the site directories that may hold rows.
+  // The files outside the site directories that have an unknown type or other columns.
   std::vector<std::filesystem::path> ignored_files;
 };
 
 // Lists one directory of the layout INPUT/<region>/<site>/<files> by the rules of formats/input_listing.h. Any other
 // `paths` become the one site local/local. Skips `output_directory`. Throws kInvalidArgument if there is no input file,
-// or if one would be left out: beside the site directories, or in `output_directory`.
+// or if one would be left out: outside the site directories, or in `output_directory`.
 [[nodiscard]] RunInput scan_run_input(const std::vector<std::filesystem::path>& locations,
                                       const std::filesystem::path& output_directory, const ReaderOptions& options);
 

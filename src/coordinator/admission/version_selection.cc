@@ -9,6 +9,7 @@
 
 #include "base/error.h"
 #include "base/partition_order.h"
+#include "base/source_format.h"
 #include "catalog/commands/command_difference.h"
 #include "catalog/state/partition_contents.h"
 #include "coordinator/admission/pinned_versions.h"
@@ -160,7 +161,10 @@ std::vector<proto::HolderProbe> list_holder_probes(const ClusterConfig& config, 
 proto::DatasetSchema select_schema(const DatasetCatalog& catalog, const proto::VersionList& versions) {
   proto::DatasetSchema schema;
   for (const proto::SiteVersion& version : versions.versions()) {
-    if (version.row_count() > 0 && schema.feature_names().empty()) schema = catalog.sites.at(version.site()).schema;
+    if (version.row_count() == 0) continue;
+    proto::DatasetSchema other = catalog.sites.at(version.site()).schema;
+    if (schema.feature_names().empty()) std::swap(schema, other);
+    if (other.dimension() > 0) merge_source_formats(other, schema);
   }
   return schema;
 }

@@ -235,8 +235,10 @@ class PartitionWriter {
   void add_batches(RowReader& reader, proto::Extent& extent) {
     std::uint64_t attribute_term_sum = 0;
     for (RowBatch batch; reader.read_batch(batch);) {
-      if (extent.row_count() == 0)
+      if (extent.row_count() == 0) {
+        if (reader.is_tensor_permuted()) check_tensor_order_is_known(result_.schema, extent.name(), options_.dataset);
         begin_extent(extent, make_schema(extent.name(), batch.rows.get_dimension(), &reader));
+      }
       attribute_term_sum += sum_attribute_terms(batch, extent.row_count());
       layout_.set_attribute_checksum(layout_.attribute_checksum() + sum_attribute_terms(batch, entry_.row_count()));
       store_attributes(batch, extent);
