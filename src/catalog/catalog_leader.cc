@@ -6,6 +6,7 @@
 
 #include "base/message.h"
 #include "catalog/commands/command_planner.h"
+#include "catalog/commands/file_list_expiry.h"
 #include "catalog/commands/put_matching.h"
 #include "catalog/commands/synchronization.h"
 #include "catalog/copies/copy_entries.h"
@@ -75,7 +76,7 @@ class CatalogLeader::Decision {
     const auto is_at_site = [&](const proto::SiteChange& change) {
       return change.site() == context.site && change.dataset() == context.dataset;
     };
-    for (const auto& [index, entry] : *queue) {
+    for (const auto& [index, entry, attachments] : *queue) {
       if (index <= committed.index()) continue;
       if (!entry.job_changes().empty() || !entry.dataset_changes().empty() ||
           std::ranges::any_of(entry.site_changes(), is_at_site))
@@ -88,15 +89,17 @@ class CatalogLeader::Decision {
   void skip_commit_wait() { earlier_position_.emplace(); }
 
   // Does nothing with an empty entry.
-  void append_entry(const proto::CatalogEntry& planned_entry) {
+  void append_entry(proto::CatalogEntry planned_entry) {
+    std::vector<SharedBytes> attachments = detach_file_lists(planned_entry);
     std::string payload = planned_entry.SerializeAsString();
     if (payload.empty()) return;
     // An entry that a later leader could not parse, such as one with invalid UTF-8, must never be stored.
     auto entry = parse_message<proto::CatalogEntry>(payload);
-    planned_->position = leader_.log_.append_entry({std::move(payload)});
+    planned_->position =
+        leader_.log_.append_entry({std::move(payload), attachments, list_unused_attachments(planned_->state, entry)});
     has_appended_ = true;
-    planned_->state.apply_entry(planned_->position.index(), entry);
-    leader_.queue_.lock()->emplace_back(planned_->position.index(), std::move(entry));
+    planned_->state.apply_entry(planned_->position.index(), entry, attachments);
+    leader_.queue_.lock()->emplace_back(planned_->position.index(), std::move(entry), std::move(attachments));
   }
 
  private:
@@ -111,8 +114,8 @@ CatalogLeader::CatalogLeader(CatalogLog& log) : log_(log) {
   const auto committed = committed_.lock();
   log_.replay_entries([&](std::uint64_t index, const LogPayload& payload) {
     const auto entry = parse_message<proto::CatalogEntry>(payload.bytes);
-    planned->state.apply_entry(index, entry);
-    committed->apply_entry(index, entry);
+    planned->state.apply_entry(index, entry, payload.attachments);
+    committed->apply_entry(index, entry, payload.attachments);
   });
 }
 
@@ -120,9 +123,9 @@ Locked<const CatalogState> CatalogLeader::read_state() {
   {
     const auto committed = committed_.lock();
     const std::uint64_t committed_index = log_.get_committed_position().index();
-    for (const auto queue = queue_.lock(); !queue->empty() && queue->front().first <= committed_index;
+    for (const auto queue = queue_.lock(); !queue->empty() && queue->front().index <= committed_index;
          queue->pop_front()) {
-      committed->apply_entry(queue->front().first, queue->front().second);
+      committed->apply_entry(queue->front().index, queue->front().entry, queue->front().attachments);
     }
   }
   return std::as_const(committed_).lock();

@@ -4,7 +4,7 @@
 #include <deque>
 #include <functional>
 #include <memory>
-#include <utility>
+#include <vector>
 
 #include "base/guarded.h"
 #include "catalog/catalog_log.h"
@@ -50,7 +50,11 @@ class CatalogLeader {
   void check_watermark(const proto::LogPosition& watermark, const std::string& holder);
 
  private:
-  using QueuedEntry = std::pair<std::uint64_t, proto::CatalogEntry>;
+  struct QueuedEntry {
+    std::uint64_t index = 0;
+    proto::CatalogEntry entry;
+    std::vector<SharedBytes> attachments;
+  };
 
   struct PlannedState {
     CatalogState state;

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "catalog/commands/catalog_plans.h"
+#include "catalog/commands/file_list_expiry.h"
 #include "catalog/state/catalog_queries.h"
 #include "catalog/testing/memory_log.h"
 #include "catalog/testing/test_requests.h"
@@ -129,6 +130,22 @@ class CatalogLeaderTest : public testing::Test {
       *versions.add_versions() = describe_selection(site, site.list_current_partitions());
       return plan_job_pin(state, job_id, "d", versions, 0);
     });
+  }
+
+  // Returns "name:checksums:names" with the file counts of each partition, and checks that a replay has the same.
+  std::vector<std::string> expire_files(const FileHistoryLimits& limits = {}) {
+    leader_.commit_entry([&](const CatalogState& state) { return plan_file_list_expiry(state, limits); });
+    const auto describe_files = [](CatalogLeader& leader) {
+      std::vector<std::string> descriptions;
+      for (const auto state = leader.read_state(); const auto& partition : state->find_site("d", "s")->partitions) {
+        descriptions.push_back(fmt::format("{}:{}:{}", partition.get_name(), partition.files.view_checksums().size(),
+                                           partition.files.decode_files().size()));
+      }
+      return descriptions;
+    };
+    CatalogLeader next_leader(log_);
+    EXPECT_EQ(describe_files(next_leader), describe_files(leader_));
+    return describe_files(leader_);
   }
 
   // Commits versions as an import does: each replaces the one before, and holder "s" has the last.
@@ -407,6 +424,62 @@ TEST_F(CatalogLeaderTest, PinKeepsRemovedRowsUntilItsReleaseAndNotAfter) {
   EXPECT_EQ(count_objects(), 0);
 }
 
+TEST_F(CatalogLeaderTest, FilesOfDeadPartitionsExpireInTheOrderOfTheirRemovals) {
+  run_command({.puts = {{"a", {"p", "q"}}, {"b", {"r", "s"}}, {"c", {"t"}}, {"d", {"u"}}}});
+  run_command({.drops = {"b"}});
+  run_command({.drops = {"a"}});
+  run_command({.drops = {"c"}, .is_purge = true});
+
+  EXPECT_THAT(expire_files({.removal_unix_ms = -1}), ElementsAre("a:2:2", "b:2:2", "c:1:1", "d:1:1"));
+  EXPECT_THAT(expire_files({.max_file_count = 4}), ElementsAre("a:2:2", "b:2:2", "c:1:1", "d:1:1"));
+  EXPECT_THAT(expire_files({.max_file_count = 3}), ElementsAre("a:2:2", "b:0:0", "c:1:1", "d:1:1"));
+  EXPECT_THAT(expire_files(), ElementsAre("a:0:0", "b:0:0", "c:1:1", "d:1:1"));
+  EXPECT_EQ(plan_file_list_expiry(*leader_.read_state(), {}).ByteSizeLong(), 0);
+  expect_refusal({.puts = {{"e", {"t", "v"}}}}, "was purged");
+}
+
+TEST_F(CatalogLeaderTest, PinKeepsChecksumsAndAStoredJobKeepsNames) {
+  run_command({.puts = {{"a", {"p", "q"}}}});
+  run_command({.puts = {{"a", {"pq"}}}, .holder = "replica"});
+  pin_current_partitions("job");
+  run_command({.drops = {"a"}});
+  EXPECT_THAT(expire_files(), ElementsAre("a:2:2"));
+
+  leader_.commit_entry([](const CatalogState& state) { return plan_job_release(state, "job"); });
+  EXPECT_THAT(expire_files(), ElementsAre("a:0:2"));
+
+  leader_.commit_entry([](const CatalogState& state) { return plan_job_deletion(state, "job"); });
+  EXPECT_THAT(expire_files({.reported_job_ids = {"job"}}), ElementsAre("a:0:2"));
+  EXPECT_THAT(expire_files(), ElementsAre("a:0:0"));
+  std::vector<SharedBytes> attachments;
+  log_.replay_entries([&](std::uint64_t, const LogPayload& payload) { attachments.append_range(payload.attachments); });
+  EXPECT_THAT(attachments, ElementsAre(nullptr, nullptr, nullptr, nullptr));
+}
+
+TEST_F(CatalogLeaderTest, RetriesAndPurgesHoldAfterTheFilesHaveExpired) {
+  run_command({.puts = {{"a", {"P", "q"}}}});
+  run_command({.puts = {{"", {"q", "r"}}}, .key = "append"});
+  run_command({.drops = {"a", "+00000001"}});
+  ASSERT_THAT(expire_files(), ElementsAre("a:0:0", "+00000001:0:0"));
+
+  expect_refusal({.puts = {{"a", {"qP"}}}}, "have since been replaced or dropped");
+  EXPECT_EQ(run_command({.drops = {"a"}, .is_purge = true}).purged_partitions_size(), 2);
+
+  expect_refusal({.puts = {{"a", {"q"}}}, .key = "under its name"}, "was purged");
+  expect_refusal({.puts = {{"b", {"qP"}}}, .key = "its rows"}, "was purged");
+  expect_refusal({.puts = {{"b", {"p", "q"}}}, .key = "their float32 copy"}, "was purged");
+}
+
+TEST_F(CatalogLeaderTest, PurgeOfExpiredFilesCoversALaterAppendOfOne) {
+  run_command({.puts = {{"a", {"p", "q"}}}});
+  run_command({.drops = {"a"}});
+  ASSERT_THAT(expire_files(), ElementsAre("a:0:0"));
+  run_command({.puts = {{"", {"q"}}}});
+  run_command({.drops = {"+00000001"}});
+
+  EXPECT_EQ(run_command({.drops = {"a"}, .is_purge = true}).purged_partitions_size(), 2);
+}
+
 TEST_F(CatalogLeaderTest, EarlierObjectStaysWhileAJobMayReadIt) {
   run_command({.puts = {{"a", {"xy"}}}});
   pin_current_partitions("job1");
@@ -416,7 +489,7 @@ TEST_F(CatalogLeaderTest, EarlierObjectStaysWhileAJobMayReadIt) {
   for (const auto& [job_id, file_count] : {std::pair("job1", 1), std::pair("job2", 2)}) {
     const auto state = leader_.read_state();
     const JobPin::Selection& selection = *state->find_job(job_id)->find_selection("s");
-    EXPECT_EQ(get_partition_files(selection.site->get_partition(1), "s", selection.index).size(), file_count);
+    EXPECT_EQ(get_partition_files(selection.site->get_partition(1), "s", selection.index).get_file_count(), file_count);
   }
   leader_.commit_entry([](const CatalogState& state) { return plan_job_deletion(state, "job1"); });
   EXPECT_EQ(count_objects(), 2);

@@ -14,7 +14,9 @@
 #include "base/message.h"
 #include "catalog/catalog_leader.h"
 #include "catalog/commands/catalog_plans.h"
+#include "catalog/commands/file_list_expiry.h"
 #include "catalog/commands/operation_plans.h"
+#include "catalog/commands/synchronization.h"
 #include "catalog/state/catalog_queries.h"
 #include "catalog/state/partition_contents.h"
 #include "catalog/testing/memory_log.h"
@@ -84,8 +86,11 @@ class History {
     start_leader();
   }
 
-  void run_steps() {
-    for (std::size_t step = 0; step < kStepCount && !testing::Test::HasFailure(); ++step) run_step();
+  void run_steps(bool has_expiries) {
+    for (std::size_t step = 0; step < kStepCount && !testing::Test::HasFailure(); ++step) {
+      run_step();
+      if (has_expiries && draw_percent(5)) expire_files();
+    }
     if (!is_beyond_limit_) check_recovery();
   }
 
@@ -290,6 +295,38 @@ class History {
     } catch (const Error&) {
       ++counts_["refusals"];
     }
+  }
+
+  // A replay of the compacted log must have the same files as the leader, and the log no others.
+  void expire_files() {
+    const FileHistoryLimits limits{.max_file_count = draw_index(3)};
+    try_commit_entry([&](const CatalogState& state) { return plan_file_list_expiry(state, limits); });
+    const auto list_attachments = [&](CatalogLeader& leader) {
+      std::vector<proto::AttachmentId> attachments;
+      const auto state = leader.read_state();
+      const RequestContext context{"d", "s"};
+      const SiteState& site = get_request_site(*state, context);
+      for (const PartitionState& partition : site.partitions) {
+        check_invariant(partition.files.has_checksums() || site.is_dead(partition), "a live partition has no files");
+        counts_["expired files"] += partition.files.has_names() ? 0 : 1;
+        visit_file_lists(partition, [&](const FileList& files) {
+          files.list_checksum_attachment(attachments);
+          files.list_name_attachment(attachments);
+        });
+      }
+      std::set<std::pair<std::uint64_t, std::size_t>> keys;
+      for (const proto::AttachmentId& attachment : attachments) keys.emplace(attachment.index(), attachment.ordinal());
+      return keys;
+    };
+    std::set<std::pair<std::uint64_t, std::size_t>> stored;
+    log_.replay_entries([&](std::uint64_t index, const LogPayload& payload) {
+      for (const auto& [ordinal, attachment] : std::views::enumerate(payload.attachments)) {
+        if (attachment) stored.emplace(index, ordinal);
+      }
+    });
+    CatalogLeader next_leader(log_);
+    EXPECT_EQ(list_attachments(*leader_), stored);
+    EXPECT_EQ(list_attachments(next_leader), stored);
   }
 
   void start_operation(std::size_t intent_index) {
@@ -711,7 +748,7 @@ class History {
 };
 
 // With --gtest_repeat and --gtest_shuffle, each repetition has other seeds.
-void run_histories(bool has_total_rollbacks) {
+void run_histories(bool has_total_rollbacks, bool has_expiries = false) {
   constexpr std::uint64_t kHistoryCount = 1000;
   const std::uint64_t first_seed =
       GTEST_FLAG_GET(shuffle)
@@ -720,15 +757,18 @@ void run_histories(bool has_total_rollbacks) {
   std::map<std::string, std::size_t> counts;
   for (std::uint64_t seed = first_seed; seed < first_seed + kHistoryCount && !testing::Test::HasFailure(); ++seed) {
     SCOPED_TRACE(fmt::format("seed={}", seed));
-    History(seed, has_total_rollbacks, counts).run_steps();
+    History(seed, has_total_rollbacks, counts).run_steps(has_expiries);
   }
   for (const char* name : {"acknowledged commands", "refusals", "done jobs", "deleted objects", "cancelled operations",
                            "finished operations"}) {
     EXPECT_GT(counts[name], kHistoryCount) << name;
   }
+  EXPECT_EQ(counts["expired files"] > kHistoryCount, has_expiries);
 }
 
 TEST(CatalogModelTest, HistoriesWithinTheFaultLimitKeepAllInvariants) { run_histories(false); }
+
+TEST(CatalogModelTest, HistoriesWithExpiredFilesKeepAllInvariants) { run_histories(false, true); }
 
 TEST(CatalogModelTest, RollbackOfTheWholeLogDeletesAndOmitsNoAcknowledgedRows) { run_histories(true); }
 

@@ -69,6 +69,7 @@ class ImportPlanner {
         request_(request),
         site_(get_request_site(state, context)),
         partitions_(site_.partitions) {
+    for (PartitionState& partition : partitions_) partition.description = describe_with_files(partition);
     const auto holder = site_.holders.find(context.holder);
     const proto::SiteVersion recorded =
         holder == site_.holders.end() ? proto::SiteVersion() : holder->second.imported_version;
@@ -272,7 +273,7 @@ class ImportPlanner {
     for (const PartitionState& partition : partitions_) {
       const PartitionNumber number = partition.get_number();
       const PartitionState& stored = number <= site_.partitions.size() ? site_.get_partition(number) : kNewPartition;
-      if (partition.description.SerializeAsString() != stored.description.SerializeAsString()) {
+      if (partition.description.SerializeAsString() != describe_with_files(stored).SerializeAsString()) {
         *change_.add_added_partitions() = partition.description;
       }
       if (partition.removed_version == stored.removed_version) continue;
@@ -308,7 +309,8 @@ class ImportPlanner {
   // disk. The catalog has applied the manifest's commands up to recorded_version_.
   bool has_recorded_version_ = false;
   std::uint64_t recorded_version_ = 0;
-  // The site's partitions after the entry, and the one that each object with those contents is bound to.
+  // The site's partitions after the entry, with their files in `description`, and the one that each object with those
+  // contents is bound to.
   std::vector<PartitionState> partitions_;
   std::map<Identity, PartitionNumber> numbers_;
   // Those that have an object of the request.

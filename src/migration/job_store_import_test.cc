@@ -42,9 +42,9 @@ TEST(JobStoreImportTest, ContentsThatReturnedAreOnePinnedPartitionWithTheFilesOf
   CatalogState state;
   state.apply_entry(1, entry);
   const PartitionState& pinned = state.find_site("default", kSite)->get_partition(2);
-  EXPECT_EQ(get_imported_files(pinned, 1).at(0).name(), "first");
-  EXPECT_EQ(get_imported_files(pinned, 3).at(0).name(), "second");
-  EXPECT_EQ(get_imported_files(pinned, 4).at(0).name(), "third");
+  EXPECT_EQ(get_imported_files(pinned, 1).decode_files().at(0).name(), "first");
+  EXPECT_EQ(get_imported_files(pinned, 3).decode_files().at(0).name(), "second");
+  EXPECT_EQ(get_imported_files(pinned, 4).decode_files().at(0).name(), "third");
 }
 
 TEST(JobStoreImportTest, TablesSurviveALogThatCannotCommit) {

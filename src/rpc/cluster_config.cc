@@ -217,9 +217,10 @@ JobStoreConfig read_job_store(const TableReader& root) {
 double convert_to_seconds(Milliseconds duration) { return std::chrono::duration<double>(duration).count(); }
 
 ClusterLimits read_limits(const TableReader& root) {
-  const TableReader table = root.read_table(
-      "limits", {"max_concurrent_jobs", "max_queued_jobs", "relay_memory_mib", "coordinator_memory_mib",
-                 "relay_store_mib", "retention_days", "progress_timeout_seconds", "log_heartbeat_seconds"});
+  const TableReader table =
+      root.read_table("limits", {"max_concurrent_jobs", "max_queued_jobs", "relay_memory_mib", "coordinator_memory_mib",
+                                 "relay_store_mib", "retention_days", "file_history_count", "progress_timeout_seconds",
+                                 "log_heartbeat_seconds"});
   const auto read_memory = [&](std::string_view key, std::uint64_t default_bytes) {
     return table.read_count(key, default_bytes >> kMebibyteShift, 1, kMaxMemoryMebibytes) << kMebibyteShift;
   };
@@ -234,6 +235,7 @@ ClusterLimits read_limits(const TableReader& root) {
       .coordinator_memory_bytes = read_memory("coordinator_memory_mib", defaults.coordinator_memory_bytes),
       .relay_store_bytes = read_memory("relay_store_mib", defaults.relay_store_bytes),
       .retention_days = table.read_number("retention_days", defaults.retention_days, 0.0, 36'500.0),
+      .file_history_count = table.read_count("file_history_count", defaults.file_history_count, 0, 1'000'000'000),
       .progress_timeout = read_duration("progress_timeout_seconds", defaults.progress_timeout),
       .log_heartbeat_interval = read_duration("log_heartbeat_seconds", defaults.log_heartbeat_interval),
   };

@@ -75,6 +75,8 @@ struct ClusterLimits {
   std::uint64_t relay_store_bytes = std::uint64_t{32} << 30;
   // How long a site keeps a superseded version that a job has pinned.
   double retention_days = 30;
+  // How many input files of dead partitions the catalog remembers beyond retention_days; see file_list_expiry.h.
+  std::uint64_t file_history_count = 1'000'000;
   // A call fails after this long without a byte or a heartbeat from its peer.
   Milliseconds progress_timeout{10'000};
   // The longest time between the leader's calls to a member of the catalog log.

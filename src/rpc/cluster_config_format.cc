@@ -73,6 +73,7 @@ std::string format_cluster_config(const ClusterConfig& config, const fs::path& p
                    {"coordinator_memory_mib", static_cast<std::int64_t>(limits.coordinator_memory_bytes / kMebibyte)},
                    {"relay_store_mib", static_cast<std::int64_t>(limits.relay_store_bytes / kMebibyte)},
                    {"retention_days", limits.retention_days},
+                   {"file_history_count", static_cast<std::int64_t>(limits.file_history_count)},
                    {"progress_timeout_seconds", std::chrono::duration<double>(limits.progress_timeout).count()},
                    {"log_heartbeat_seconds", std::chrono::duration<double>(limits.log_heartbeat_interval).count()}}},
       {"coordinators", format_nodes(config.coordinators, base_directory)},

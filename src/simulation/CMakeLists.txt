@@ -23,6 +23,11 @@ foreach(program simulate count-survived-faults)
   target_link_libraries(${program} PRIVATE coreset_simulation CLI11::CLI11)
 endforeach()
 
+# Uses real threads, and so not the scheduler.
+add_executable(measure-catalog program/measure_catalog.cc)
+set_target_properties(measure-catalog PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
+target_link_libraries(measure-catalog PRIVATE coreset_job_store coreset_relay CLI11::CLI11)
+
 # Each test uses one thread, so they run in several processes.
 set_tests_properties(simulation_test PROPERTIES ENVIRONMENT "GTEST_TOTAL_SHARDS=8;GTEST_SHARD_INDEX=0")
 foreach(shard_index RANGE 1 7)

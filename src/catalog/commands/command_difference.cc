@@ -52,17 +52,19 @@ PartitionList list_covered_partitions(const CommandInput& input, const PutsByNam
 void add_former_appends(const SiteState& site, PartitionList& purged) {
   std::unordered_set<std::uint64_t> stored_checksums;
   std::unordered_set<std::uint64_t> checksums;
+  bool has_expired_files = false;
   for (const PartitionState* partition : purged) {
-    for (const proto::PartitionFile* file : list_partition_files(*partition)) {
-      std::ranges::copy(list_stored_origin_checksums(*file), std::inserter(stored_checksums, stored_checksums.end()));
-      std::ranges::copy(list_origin_checksums(*file), std::inserter(checksums, checksums.end()));
+    has_expired_files |= !partition->files.is_empty() && !partition->files.has_checksums();
+    for (const proto::PartitionFile& file : list_partition_files(*partition)) {
+      std::ranges::copy(list_stored_origin_checksums(file), std::inserter(stored_checksums, stored_checksums.end()));
+      std::ranges::copy(list_origin_checksums(file), std::inserter(checksums, checksums.end()));
     }
   }
   if (purged.empty()) return;
-  const auto is_purged_file = [&](const proto::PartitionFile* file) {
-    const std::vector<std::uint64_t> stored = list_stored_origin_checksums(*file);
+  const auto is_purged_file = [&](const proto::PartitionFile& file) {
+    const std::vector<std::uint64_t> stored = list_stored_origin_checksums(file);
     return stored.empty() || std::ranges::any_of(stored, [&](auto value) { return checksums.contains(value); }) ||
-           std::ranges::any_of(list_origin_checksums(*file),
+           std::ranges::any_of(list_origin_checksums(file),
                                [&](auto value) { return stored_checksums.contains(value); });
   };
   const std::set<const PartitionState*> named(purged.begin(), purged.end());
@@ -71,12 +73,13 @@ void add_former_appends(const SiteState& site, PartitionList& purged) {
         named.contains(&partition)) {
       continue;
     }
-    // An imported append may lack its files or their checksums, and then counts as a match.
-    const std::vector<const proto::PartitionFile*> files = list_partition_files(partition);
+    // An imported append may lack its files or their checksums, and then counts as a match. Expired files too.
+    const std::vector<proto::PartitionFile> files = list_partition_files(partition);
     const auto has_its_rows = [&](const PartitionState* other) {
       return has_same_rows(partition.description, other->description);
     };
-    if (files.empty() || std::ranges::any_of(named, has_its_rows) || std::ranges::any_of(files, is_purged_file))
+    if (files.empty() || has_expired_files || std::ranges::any_of(named, has_its_rows) ||
+        std::ranges::any_of(files, is_purged_file))
       purged.push_back(&partition);
   }
 }
@@ -134,15 +137,14 @@ bool CommandDifference::changes_rows() const {
 
 bool CommandDifference::is_empty() const { return !changes_rows() && removed_partitions.empty() && !renames_columns; }
 
-std::vector<const proto::PartitionFile*> list_partition_files(const PartitionState& partition) {
-  std::vector<const proto::PartitionFile*> files;
-  const auto add_files = [&](const PartitionFiles& list) {
-    for (const proto::PartitionFile& file : list) {
-      if (file.row_count() > 0) files.push_back(&file);
+std::vector<proto::PartitionFile> list_partition_files(const PartitionState& partition) {
+  std::vector<proto::PartitionFile> files;
+  files.reserve(partition.files.get_file_count());
+  visit_file_lists(partition, [&](const FileList& list) {
+    for (proto::PartitionFile file : list.view_checksums()) {
+      if (file.row_count() > 0) files.push_back(std::move(file));
     }
-  };
-  add_files(partition.description.files());
-  for (const PartitionCopy& copy : partition.copies) add_files(copy.files);
+  });
   return files;
 }
 

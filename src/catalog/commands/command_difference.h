@@ -28,7 +28,7 @@ struct CommandDifference {
 [[nodiscard]] std::string describe_schema_mismatch(const proto::DatasetSchema& schema,
                                                    const proto::DatasetSchema& expected);
 
-// Returns the input files of every object that the partition has had.
-[[nodiscard]] std::vector<const proto::PartitionFile*> list_partition_files(const PartitionState& partition);
+// Returns the input files of every object that the partition has had, without their names, unless they have expired.
+[[nodiscard]] std::vector<proto::PartitionFile> list_partition_files(const PartitionState& partition);
 
 }  // namespace coreset

@@ -119,7 +119,7 @@ void bind_copies(const CommandInput& input, const std::vector<MatchedPut>& puts,
     binding.set_object_id(put.put->object_id());
     binding.set_is_registered(put.put->is_registered());
     binding.set_partition_number(stored.number());
-    if (!has_same_file_list(stored.files(), put.put->partition().files())) {
+    if (!has_same_file_list(put.matches.front()->files.decode_files(), put.put->partition().files())) {
       *binding.mutable_files() = put.put->partition().files();
     }
   }

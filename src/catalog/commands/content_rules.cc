@@ -80,8 +80,7 @@ void check_other_sites_files(const DatasetCatalog& dataset, const CommandInput& 
   for (const proto::PartitionFile& file : put.put->partition().files()) {
     if (file.id_file_checksum() == 0) continue;
     for (const std::uint64_t checksum : list_rounding_checksums(file)) {
-      const auto [begin, end] = dataset.id_files.equal_range(checksum);
-      for (const auto& [owner, stored_checksum] : std::ranges::subrange(begin, end) | std::views::values) {
+      for (const auto& [owner, stored_checksum] : dataset.id_files.find_files(dataset.sites, checksum)) {
         if (owner == &input.site) continue;
         if (!std::ranges::contains(list_row_checksums(file), stored_checksum)) {
           if (input.has_new_key()) continue;
@@ -117,7 +116,12 @@ void check_files_not_shared(const DatasetCatalog& dataset, const CommandInput& i
     for (const std::string_view name : names) {
       const PartitionState* partition = site.find_current_partition(name);
       if (partition == nullptr) continue;
-      for (const proto::PartitionFile& file : partition->description.files()) {
+      // Only a file without a path needs its name.
+      const auto may_be_added = [&](const proto::PartitionFile& file) {
+        return file.path_checksum() == 0 || added_files.contains(identify_file(file));
+      };
+      if (std::ranges::none_of(partition->files.view_checksums(), may_be_added)) continue;
+      for (const proto::PartitionFile& file : partition->files.decode_files()) {
         if (!added_files.contains(identify_file(file))) continue;
         throw Error(ErrorCode::kConflict,
                     "cannot ingest into dataset={:?} at site={}: the file {} is also at site={}, so its rows would "
@@ -132,7 +136,7 @@ void check_files_not_shared(const DatasetCatalog& dataset, const CommandInput& i
 void check_files_are_new(const CommandInput& input, const CommandDifference& difference) {
   struct StoredFile {
     const proto::CatalogPartition* partition = nullptr;
-    const proto::PartitionFile* file = nullptr;
+    proto::PartitionFile file;
   };
   boost::unordered_flat_set<std::uint64_t> added_checksums;
   for (const MatchedPut& put : difference.puts) {
@@ -140,15 +144,20 @@ void check_files_are_new(const CommandInput& input, const CommandDifference& dif
       for (const std::uint64_t checksum : list_row_checksums(file)) added_checksums.insert(checksum);
     }
   }
+  const auto is_added = [&](const proto::PartitionFile& stored) {
+    return stored.row_count() > 0 && added_checksums.contains(get_stored_checksum(stored));
+  };
   std::unordered_multimap<std::uint64_t, StoredFile> stored_files;
   const std::set<const PartitionState*> removed(difference.removed_partitions.begin(),
                                                 difference.removed_partitions.end());
   for (const PartitionState& partition : input.site.partitions) {
     if (!partition.is_current() || removed.contains(&partition)) continue;
-    for (const proto::PartitionFile* file : list_partition_files(partition)) {
-      if (!added_checksums.contains(get_stored_checksum(*file))) continue;
-      stored_files.emplace(get_stored_checksum(*file), StoredFile{&partition.description, file});
-    }
+    visit_file_lists(partition, [&](const FileList& files) {
+      if (std::ranges::none_of(files.view_checksums(), is_added)) return;
+      for (const proto::PartitionFile& file : files.decode_files()) {
+        if (is_added(file)) stored_files.emplace(get_stored_checksum(file), StoredFile{&partition.description, file});
+      }
+    });
   }
   for (const MatchedPut& put : difference.puts) {
     if (put.effect != PutEffect::kAddition) continue;
@@ -157,16 +166,16 @@ void check_files_are_new(const CommandInput& input, const CommandDifference& dif
       for (const std::uint64_t checksum : list_row_checksums(file)) {
         const auto [begin, end] = stored_files.equal_range(checksum);
         for (const StoredFile& stored : std::ranges::subrange(begin, end) | std::views::values) {
-          const bool has_same_path = file.path_checksum() != 0 && file.path_checksum() == stored.file->path_checksum();
+          const bool has_same_path = file.path_checksum() != 0 && file.path_checksum() == stored.file.path_checksum();
           if (stored.partition == &added || !(has_same_path || is_unnamed_partition(stored.partition->name())))
             continue;
           throw Error(ErrorCode::kConflict,
                       "cannot ingest partition={} into dataset={:?}: the rows of {} are already in partition={}, from "
                       "{}; drop that partition, pass --replace, or pass a new --key to count them twice",
-                      put.name, input.context.dataset, file.name(), stored.partition->name(), stored.file->name());
+                      put.name, input.context.dataset, file.name(), stored.partition->name(), stored.file.name());
         }
       }
-      stored_files.emplace(get_stored_checksum(file), StoredFile{&added, &file});
+      stored_files.emplace(get_stored_checksum(file), StoredFile{&added, file});
     }
   }
 }
@@ -180,7 +189,7 @@ void check_paths_not_registered(const CommandInput& input, const proto::Partitio
     if (!put.is_registered() && !has_parent_partition(partition->get_name())) continue;
     for (const PartitionCopy& copy : partition->copies) {
       if (!copy.is_registered) continue;
-      for (const proto::PartitionFile& file : copy.files.empty() ? partition->description.files() : copy.files) {
+      for (const proto::PartitionFile& file : partition->get_files(copy).view_checksums()) {
         if (file.path_checksum() != 0 && file.row_count() > 0) owners.emplace(file.path_checksum(), partition);
       }
     }
@@ -206,16 +215,15 @@ void check_not_rounded_copy(const CommandInput& input, const CommandDifference& 
         is_unnamed_partition(partition->get_name()) ||
         (input.command.is_append() && (target.empty() || get_parent_partition(partition->get_name()) == target));
     if (removed.contains(partition) || !is_compared) continue;
-    owners.emplace(sum_float32_set_checksums(partition->description), partition);
-    for (const auto* file : list_partition_files(*partition)) owners.emplace(file->float32_set_checksum(), partition);
+    owners.emplace(partition->files.get_float32_set_checksum(), partition);
+    for (const auto& file : list_partition_files(*partition)) owners.emplace(file.float32_set_checksum(), partition);
   }
   owners.erase(0);
   for (const MatchedPut& put : difference.puts) {
     const proto::CatalogPartition& added = put.put->partition();
     if (put.effect != PutEffect::kAddition || added.row_count() == 0) continue;
     const PartitionState* replaced = input.site.find_current_partition(put.name);
-    if (replaced != nullptr && input.is_held_only_elsewhere(*replaced) &&
-        has_same_roundings(replaced->description, added)) {
+    if (replaced != nullptr && input.is_held_only_elsewhere(*replaced) && has_same_roundings(replaced->files, added)) {
       throw make_rounding_error(input, "the input", "partition=" + put.name);
     }
     const auto check_rows = [&](std::string_view subject, std::uint64_t checksum) {

@@ -73,7 +73,7 @@ PartitionList match_files(const CommandInput& input, const PartitionList& partit
   if (!matches.empty()) return matches;
   std::unordered_map<std::uint64_t, const PartitionState*> owners;
   for (const PartitionState* partition : partitions) {
-    for (const proto::PartitionFile& file : partition->description.files()) {
+    for (const proto::PartitionFile& file : partition->files.view_checksums()) {
       owners.emplace(get_stored_checksum(file), partition);
     }
   }
@@ -170,7 +170,7 @@ PartitionList list_append_peers(const SiteState& site, std::string_view target) 
 StoredFileRuns::StoredFileRuns(const PartitionList& partitions, ChecksumGetter get_checksum)
     : get_checksum_(get_checksum) {
   for (const PartitionState* partition : partitions) {
-    for (const proto::PartitionFile& file : partition->description.files()) {
+    for (const proto::PartitionFile& file : partition->files.view_checksums()) {
       if (file.row_count() == 0) continue;
       owners_.push_back(partition);
       prefix_sums_.push_back(add_file(prefix_sums_.back(), file));

@@ -128,9 +128,9 @@ const MatchedPut* find_purged_put(const CommandInput& input, const CommandDiffer
     if (partition.purge_version <= known_version || partition.is_deleted || partition.description.row_count() == 0)
       continue;
     purged.push_back(&partition);
-    for (const proto::PartitionFile* file : list_partition_files(partition)) {
-      purged_checksums.insert_range(list_stored_origin_checksums(*file));
-      purged_checksums.insert(file->float32_set_checksum());
+    for (const proto::PartitionFile& file : list_partition_files(partition)) {
+      purged_checksums.insert_range(list_stored_origin_checksums(file));
+      purged_checksums.insert(file.float32_set_checksum());
     }
   }
   purged_checksums.erase(0);
@@ -142,7 +142,7 @@ const MatchedPut* find_purged_put(const CommandInput& input, const CommandDiffer
   for (const MatchedPut& put : difference.puts) {
     const proto::CatalogPartition& added = put.put->partition();
     const auto has_rows = [&](const PartitionState* other) {
-      return may_have_same_rows(other->description, added) || has_same_roundings(other->description, added);
+      return may_have_same_rows(other->description, added) || has_same_roundings(other->files, added);
     };
     // A table's empty partition only says that the site has no rows under that name.
     if (added.row_count() == 0 && input.command.has_table()) continue;

@@ -10,8 +10,7 @@ namespace {
 
 bool have_common_file(const PartitionState& partition, const PartitionCopy& left, const PartitionCopy& right) {
   const auto get_paths = [&](const PartitionCopy& copy) {
-    return (copy.files.empty() ? partition.description.files() : copy.files) |
-           std::views::transform(&proto::PartitionFile::path_checksum);
+    return partition.get_files(copy).view_checksums() | std::views::transform(&proto::PartitionFile::path_checksum);
   };
   if (!left.is_registered || !right.is_registered) return false;
   const std::set<std::uint64_t> paths(std::from_range, get_paths(left));

@@ -38,7 +38,7 @@ proto::ObjectBinding make_binding(const PartitionState& partition, const proto::
   proto::ObjectBinding binding;
   binding.set_object_id(copy.object_id());
   binding.set_partition_number(partition.get_number());
-  *binding.mutable_files() = source->files;
+  *binding.mutable_files() = source->files.decode_files();
   binding.set_is_registered(false);
   return binding;
 }

@@ -92,20 +92,19 @@ std::vector<std::string> list_holders(const SiteState& site, PartitionPointers p
   return holders;
 }
 
-const PartitionFiles& get_partition_files(const PartitionState& partition, std::string_view holder,
-                                          std::uint64_t pin_index) {
+const FileList& get_partition_files(const PartitionState& partition, std::string_view holder, std::uint64_t pin_index) {
   // The holder's last object from before the pin, or else its first one.
   const PartitionCopy* served = nullptr;
   for (const PartitionCopy& copy : partition.copies) {
     if (copy.holder == holder && (served == nullptr || copy.bound_index < pin_index)) served = &copy;
   }
-  return served == nullptr || served->files.empty() ? partition.description.files() : served->files;
+  return served == nullptr ? partition.files : partition.get_files(*served);
 }
 
-const PartitionFiles& get_imported_files(const PartitionState& partition, std::uint64_t version) {
+FileList get_imported_files(const PartitionState& partition, std::uint64_t version) {
   const auto& lists = partition.description.imported_file_lists();
   const auto next = std::ranges::upper_bound(lists, version, {}, &proto::FileList::version);
-  return next == lists.begin() ? partition.description.files() : std::prev(next)->files();
+  return next == lists.begin() ? partition.files : FileList(std::prev(next)->files());
 }
 
 void check_partitions_live(const SiteState& site, PartitionPointers partitions) {

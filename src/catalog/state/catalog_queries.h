@@ -25,11 +25,11 @@ using PartitionPointers = std::span<const PartitionState* const>;
 [[nodiscard]] std::vector<std::string> list_holders(const SiteState& site, PartitionPointers partitions);
 
 // Returns the input files of the object that `holder` reads for a job that was pinned at `pin_index`.
-[[nodiscard]] const PartitionFiles& get_partition_files(const PartitionState& partition, std::string_view holder,
-                                                        std::uint64_t pin_index);
+[[nodiscard]] const FileList& get_partition_files(const PartitionState& partition, std::string_view holder,
+                                                  std::uint64_t pin_index);
 
 // Returns the input files that an earlier release's catalog listed for the site's `version`.
-[[nodiscard]] const PartitionFiles& get_imported_files(const PartitionState& partition, std::uint64_t version);
+[[nodiscard]] FileList get_imported_files(const PartitionState& partition, std::uint64_t version);
 
 // Throws kNotFound, with the cause, if one of `partitions` is purged, revoked or expired. If none has rows,
 // they may be revoked.

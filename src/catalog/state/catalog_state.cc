@@ -17,12 +17,13 @@ const JobPin::Selection* JobPin::find_selection(std::string_view site) const {
   return selection != selections.end() && selection->site->name == site ? &*selection : nullptr;
 }
 
-void CatalogState::apply_entry(std::uint64_t index, const proto::CatalogEntry& entry) {
+void CatalogState::apply_entry(std::uint64_t index, const proto::CatalogEntry& entry,
+                               std::span<const SharedBytes> attachments) {
   index_ = index;
   if (entry.is_import()) import_index_ = index;
   for (const proto::SiteChange& change : entry.site_changes()) {
     SiteState& site = open_site(change.dataset(), change.site());
-    apply_site_change(index, change, datasets_.at(change.dataset()), site);
+    apply_site_change(index, change, attachments, datasets_.at(change.dataset()), site);
     if (!change.command().operation_id().empty()) operations_.apply_command(site, change.command());
   }
   for (const proto::DatasetChange& change : entry.dataset_changes()) apply_dataset_change(change);
@@ -31,6 +32,8 @@ void CatalogState::apply_entry(std::uint64_t index, const proto::CatalogEntry& e
   }
   for (const proto::JobChange& change : entry.job_changes()) apply_job_change(change);
   for (const proto::OperationChange& change : entry.operation_changes()) operations_.apply_change(index, change);
+  for (const proto::FileListExpiry& expiry : entry.file_list_expiries())
+    apply_file_list_expiry(expiry, open_site(expiry.dataset(), expiry.site()));
 }
 
 const DatasetCatalog& CatalogState::get_dataset(std::string_view dataset) const {

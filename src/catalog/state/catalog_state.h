@@ -5,10 +5,11 @@
 #include <memory>
 #include <optional>
 #include <set>
+#include <span>
 #include <string>
-#include <unordered_map>
 #include <vector>
 
+#include "catalog/state/id_file_index.h"
 #include "catalog/state/operation_history.h"
 #include "catalog/state/site_state.h"
 #include "catalog/state/table_history.h"
@@ -49,14 +50,7 @@ struct JobPin {
 struct DatasetCatalog {
   // Includes sites of which only a holder is recorded; those have version 0.
   std::map<std::string, SiteState, std::less<>> sites;
-  struct IdFile {
-    const SiteState* site = nullptr;
-    std::uint64_t stored_checksum = 0;
-
-    bool operator==(const IdFile&) const = default;
-  };
-  // Each file with IDs in a current partition, by its get_stored_rounding_checksum.
-  std::unordered_multimap<std::uint64_t, IdFile> id_files;
+  IdFileIndex id_files;
   // The IDs of each series' jobs, in the order of their first pins.
   std::map<std::string, std::vector<std::string>, std::less<>> series;
   proto::CopySettings copy_settings;
@@ -77,8 +71,9 @@ class CatalogState {
   CatalogState& operator=(const CatalogState&) = delete;
 
   // `index` exceeds that of every earlier entry. Throws kInvalidArgument if the entry names an unknown partition; the
-  // state is then unusable.
-  void apply_entry(std::uint64_t index, const proto::CatalogEntry& entry);
+  // state is then unusable. `attachments` are those of its LogPayload.
+  void apply_entry(std::uint64_t index, const proto::CatalogEntry& entry,
+                   std::span<const SharedBytes> attachments = {});
 
   // Of the last applied entry.
   [[nodiscard]] std::uint64_t get_index() const { return index_; }

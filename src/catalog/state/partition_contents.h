@@ -7,7 +7,7 @@
 
 #include "base/partition_digest.h"
 #include "base/partition_order.h"
-#include "proto/catalog_entry.pb.h"
+#include "catalog/state/file_list.h"
 
 namespace coreset {
 
@@ -37,7 +37,7 @@ inline bool may_have_same_rows(const proto::CatalogPartition& stored, const prot
 }
 
 // Covers the float32 roundings of the rows, their IDs and weights, in any order, and is additive across partitions.
-// It is 0 without rows, and for an imported partition.
+// It is 0 without rows, and for an imported partition. The FileList of a stored partition has it.
 inline std::uint64_t sum_float32_set_checksums(const proto::CatalogPartition& partition) {
   std::uint64_t sum = 0;
   for (const proto::PartitionFile& file : partition.files()) sum += file.float32_set_checksum();
@@ -45,8 +45,8 @@ inline std::uint64_t sum_float32_set_checksums(const proto::CatalogPartition& pa
 }
 
 // Whether one may be an export or a float32 copy of the other, which nothing tells from rows with other values.
-inline bool has_same_roundings(const proto::CatalogPartition& stored, const proto::CatalogPartition& put) {
-  const std::uint64_t checksum = sum_float32_set_checksums(stored);
+inline bool has_same_roundings(const FileList& stored, const proto::CatalogPartition& put) {
+  const std::uint64_t checksum = stored.get_float32_set_checksum();
   return checksum != 0 && checksum == sum_float32_set_checksums(put);
 }
 

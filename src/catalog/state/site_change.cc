@@ -12,17 +12,25 @@ PartitionState& get_mutable_partition(SiteState& site, PartitionNumber number) {
   return site.partitions[site.get_partition(number).get_number() - 1];
 }
 
+// `owner` is a CatalogPartition or an ObjectBinding of the entry at `index`.
+FileList read_file_list(const auto& owner, std::uint64_t index, std::span<const SharedBytes> attachments) {
+  return owner.has_file_list() ? FileList(owner.file_list(), index, attachments) : FileList(owner.files());
+}
+
+proto::CatalogPartition copy_without_files(proto::CatalogPartition description) {
+  description.clear_files();
+  description.clear_file_list();
+  // Unlike `description`, a copy has no memory for the cleared fields.
+  return {std::as_const(description)};
+}
+
 void link_current_partition(const PartitionState& partition, DatasetCatalog& dataset, SiteState& site) {
   PartitionNumber& current = site.names[partition.get_name()].current;
   check_argument(current == 0, "partition={} of site={} has the numbers {} and {}, expected one", partition.get_name(),
                  site.name, current, partition.get_number());
   current = partition.get_number();
   site.row_count += partition.description.row_count();
-  for (const proto::PartitionFile& file : partition.description.files()) {
-    if (file.id_file_checksum() == 0) continue;
-    dataset.id_files.emplace(get_stored_rounding_checksum(file),
-                             DatasetCatalog::IdFile{&site, get_stored_checksum(file)});
-  }
+  dataset.id_files.add_files(site, partition.files);
 }
 
 void unlink_current_partition(const PartitionState& partition, DatasetCatalog& dataset, SiteState& site) {
@@ -30,12 +38,7 @@ void unlink_current_partition(const PartitionState& partition, DatasetCatalog& d
   if (current != partition.get_number()) return;
   current = 0;
   site.row_count -= partition.description.row_count();
-  for (const proto::PartitionFile& file : partition.description.files()) {
-    if (file.id_file_checksum() == 0) continue;
-    const auto [begin, end] = dataset.id_files.equal_range(get_stored_rounding_checksum(file));
-    const DatasetCatalog::IdFile removed{&site, get_stored_checksum(file)};
-    dataset.id_files.erase(std::find_if(begin, end, [&](const auto& entry) { return entry.second == removed; }));
-  }
+  dataset.id_files.remove_files(site, partition.files);
 }
 
 void record_name_change(const std::string& name, std::uint64_t version, SiteState& site) {
@@ -43,7 +46,8 @@ void record_name_change(const std::string& name, std::uint64_t version, SiteStat
   change_version = std::max(change_version, version);
 }
 
-void apply_partitions(const proto::SiteChange& change, DatasetCatalog& dataset, SiteState& site) {
+void apply_partitions(std::uint64_t index, const proto::SiteChange& change, std::span<const SharedBytes> attachments,
+                      DatasetCatalog& dataset, SiteState& site) {
   for (const proto::CatalogPartition& added : change.added_partitions()) {
     if (added.number() == site.partitions.size() + 1) {
       site.partitions.emplace_back();
@@ -52,7 +56,8 @@ void apply_partitions(const proto::SiteChange& change, DatasetCatalog& dataset, 
       unlink_current_partition(completed, dataset, site);
       std::erase(site.names[completed.get_name()].partitions, added.number());
     }
-    site.partitions[added.number() - 1].description = added;
+    site.partitions[added.number() - 1].description = copy_without_files(added);
+    site.partitions[added.number() - 1].files = read_file_list(added, index, attachments);
     std::vector<PartitionNumber>& numbers = site.names[added.name()].partitions;
     numbers.insert(std::ranges::upper_bound(numbers, added.number()), added.number());
     record_name_change(added.name(), added.added_version(), site);
@@ -145,14 +150,16 @@ void apply_directory(const proto::HolderChange& holder, SiteState& site) {
   });
 }
 
-void apply_holder(std::uint64_t index, const proto::SiteChange& change, SiteState& site) {
+void apply_holder(std::uint64_t index, const proto::SiteChange& change, std::span<const SharedBytes> attachments,
+                  SiteState& site) {
   const proto::HolderChange& holder = change.holder();
   apply_directory(holder, site);
   for (const proto::ObjectBinding& binding : change.objects()) {
     const bool is_new = site.objects.emplace(binding.object_id(), binding.partition_number()).second;
     if (!is_new || binding.partition_number() == 0) continue;
     get_mutable_partition(site, binding.partition_number())
-        .copies.emplace_back(binding.object_id(), holder.name(), index, index, binding.files(),
+        .copies.emplace_back(binding.object_id(), holder.name(), index, index,
+                             read_file_list(binding, index, attachments),
                              !binding.has_is_registered() || binding.is_registered());
   }
   if (holder.name().empty()) return;
@@ -196,7 +203,15 @@ void mark_garbage(std::uint64_t index, PartitionNumber number, SiteState& site) 
   }
 }
 
-void apply_site_change(std::uint64_t index, const proto::SiteChange& change, DatasetCatalog& dataset, SiteState& site) {
+void apply_file_list_expiry(const proto::FileListExpiry& expiry, SiteState& site) {
+  for (const PartitionNumber number : expiry.checksum_partitions())
+    visit_file_lists(get_mutable_partition(site, number), [](FileList& files) { files.expire_checksums(); });
+  for (const PartitionNumber number : expiry.name_partitions())
+    visit_file_lists(get_mutable_partition(site, number), [](FileList& files) { files.expire_names(); });
+}
+
+void apply_site_change(std::uint64_t index, const proto::SiteChange& change, std::span<const SharedBytes> attachments,
+                       DatasetCatalog& dataset, SiteState& site) {
   site.change_index = index;
   if (site.store_id == 0) site.store_id = change.store_id();
   if (change.has_unlisted_version()) site.unlisted_version = change.unlisted_version();
@@ -212,10 +227,10 @@ void apply_site_change(std::uint64_t index, const proto::SiteChange& change, Dat
     site.version_commits.push_back({site.version, index, site.commit_unix_ms, site.schema.dimension()});
   }
   if (change.is_deletion()) site.deletion_version = site.version;
-  apply_partitions(change, dataset, site);
+  apply_partitions(index, change, attachments, dataset, site);
   if (change.has_table()) apply_table(index, change.table(), dataset, site);
   apply_names(index, change, site);
-  apply_holder(index, change, site);
+  apply_holder(index, change, attachments, site);
   apply_retry_records(change, site);
 
   for (const proto::PartitionRemoval& removal : change.removals()) mark_garbage(index, removal.number(), site);

@@ -22,6 +22,12 @@ const PartitionCopy* PartitionState::find_present_copy(std::string_view holder) 
   return newest;
 }
 
+proto::CatalogPartition describe_with_files(const PartitionState& partition) {
+  proto::CatalogPartition description = partition.description;
+  *description.mutable_files() = partition.files.decode_files();
+  return description;
+}
+
 const PartitionState& SiteState::get_partition(PartitionNumber number) const {
   check_argument(number >= 1 && number <= partitions.size(),
                  "site={} of dataset={} has no partition_number={}, expected 1 to {}", name, dataset, number,

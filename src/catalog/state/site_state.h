@@ -9,13 +9,13 @@
 #include <unordered_map>
 #include <vector>
 
+#include "catalog/state/file_list.h"
 #include "catalog/state/partition_runs.h"
 #include "proto/catalog_entry.pb.h"
 
 namespace coreset {
 
 using ObjectId = std::uint64_t;
-using PartitionFiles = google::protobuf::RepeatedPtrField<proto::PartitionFile>;
 
 // One object that holds a partition's rows, on one holder's disk.
 struct PartitionCopy {
@@ -26,7 +26,7 @@ struct PartitionCopy {
   // Of the last entry that recorded it on this disk, or 0 if the disk no longer has it.
   std::uint64_t present_index = 0;
   // Empty if the object has the partition's files.
-  PartitionFiles files;
+  FileList files;
   // False only if its rows are known to be on the holder's disk.
   bool is_registered = false;
   // It has failed its last verification. Jobs may still try it, since they verify what they read.
@@ -36,6 +36,7 @@ struct PartitionCopy {
 };
 
 struct PartitionState {
+  // Without its files, which only `files` has.
   proto::CatalogPartition description;
   // The first version without it, or 0 while it is current.
   std::uint64_t removed_version = 0;
@@ -45,6 +46,7 @@ struct PartitionState {
   bool is_revoked = false;
   // Purged only with its whole dataset, so that its rows may be ingested again.
   bool is_deleted = false;
+  FileList files;
   std::vector<PartitionCopy> copies;
 
   [[nodiscard]] PartitionNumber get_number() const { return description.number(); }
@@ -55,7 +57,20 @@ struct PartitionState {
   [[nodiscard]] const PartitionCopy* find_copy(ObjectId object_id, std::string_view holder) const;
   // Returns the newest object on the holder's disk, which its jobs read, or null.
   [[nodiscard]] const PartitionCopy* find_present_copy(std::string_view holder) const;
+  // `copy` is one of `copies`.
+  [[nodiscard]] const FileList& get_files(const PartitionCopy& copy) const {
+    return copy.files.is_empty() ? files : copy.files;
+  }
 };
+
+// Passes the partition's own files and those of each of its copies to `visit_list`.
+void visit_file_lists(auto& partition, const auto& visit_list) {
+  visit_list(partition.files);
+  for (auto& copy : partition.copies) visit_list(copy.files);
+}
+
+// Returns the partition's description as a command would have it.
+[[nodiscard]] proto::CatalogPartition describe_with_files(const PartitionState& partition);
 
 // Everything that has happened to one partition name.
 struct NameState {

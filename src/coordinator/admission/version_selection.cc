@@ -4,7 +4,6 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <ranges>
 #include <set>
-#include <unordered_map>
 #include <utility>
 
 #include "base/error.h"
@@ -52,12 +51,12 @@ void check_schemas_match(const DatasetCatalog& catalog, const proto::VersionList
 
 // A command refuses a file with IDs that another site has, but imported sites may share one.
 void check_files_distinct(const DatasetCatalog& catalog, const proto::VersionList& versions) {
-  std::unordered_map<std::uint64_t, std::string_view> owners;
+  boost::unordered_flat_map<std::uint64_t, const std::string*> owners;
   for (const proto::SiteVersion& version : versions.versions()) {
     for (const PartitionState* partition : list_selected_partitions(catalog, version)) {
-      for (const proto::PartitionFile& file : partition->description.files()) {
+      for (const proto::PartitionFile& file : partition->files.view_checksums()) {
         if (file.id_file_checksum() == 0) continue;
-        const std::string_view owner = owners.try_emplace(get_stored_checksum(file), version.site()).first->second;
+        const std::string& owner = *owners.try_emplace(get_stored_checksum(file), &version.site()).first->second;
         check_argument(owner == version.site(),
                        "partition={} of site={} has a file whose rows and IDs are also at site={}, so they would count "
                        "twice; replace or drop them at one site",

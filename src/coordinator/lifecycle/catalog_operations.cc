@@ -123,7 +123,8 @@ CatalogOperations::CatalogOperations(const ClusterConfig& config, CatalogLeader&
       catalog_(catalog),
       store_(store),
       jobs_(jobs),
-      runtime_(runtime) {}
+      runtime_(runtime),
+      file_history_(config.limits, catalog, jobs.lifecycle, runtime) {}
 
 void CatalogOperations::recover_jobs() {
   apply_job_changes();
@@ -322,6 +323,7 @@ void CatalogOperations::maintain_jobs(const std::stop_token& stop_token) {
       if (!has_stored_lost_jobs) store_lost_jobs(jobs_.context);
       has_stored_lost_jobs = true;
       release_expired_jobs();
+      file_history_.expire_file_lists();
       if (!has_dropped_tables) store_.drop_orphaned_tables();
       has_dropped_tables = true;
       interval = kMaintenanceInterval;

@@ -9,6 +9,7 @@
 #include "base/guarded.h"
 #include "catalog/catalog_leader.h"
 #include "catalog/commands/dataset_command_rules.h"
+#include "coordinator/lifecycle/file_history.h"
 #include "coordinator/lifecycle/job_services.h"
 
 namespace coreset {
@@ -73,6 +74,7 @@ class CatalogOperations {
   JobStore& store_;
   JobServices& jobs_;
   Runtime& runtime_;
+  FileHistory file_history_;
   // By dataset. Locked during an enforcement.
   Guarded<std::map<std::string, Enforcement>> enforcements_;
   // Of the ended jobs whose pins are older than the retention period.

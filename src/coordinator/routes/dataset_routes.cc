@@ -209,10 +209,11 @@ Json encode_full_report(const Call& call, const proto::JobRecord& record) {
     if (selection != nullptr) partitions = selection->site->list_partitions(*selection->runs);
     const std::string& holder = get_serving_holder(record, site);
     for (const PartitionState* partition : select_page(call, partitions, version)) {
+      const FileList file_list = selection->index == state->get_import_index()
+                                     ? get_imported_files(*partition, version.at("version"))
+                                     : get_partition_files(*partition, holder, selection->index);
       Json& files = entries.emplace_back(encode_partition(*partition))["files"] = Json::array();
-      for (const proto::PartitionFile& file : selection->index == state->get_import_index()
-                                                  ? get_imported_files(*partition, version.at("version"))
-                                                  : get_partition_files(*partition, holder, selection->index)) {
+      for (const proto::PartitionFile& file : file_list.decode_files()) {
         files.push_back({{"name", file.name()}, {"row_count", file.row_count()}});
       }
     }
