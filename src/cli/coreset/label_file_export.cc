@@ -69,7 +69,7 @@ class LabelExporter {
         {"job_id", request.job_id}, {"source_job_id", request.source_job_id}, {"parameters", request.parameters}};
     metadata.insert_range(request.metadata);
     writer_ = std::make_unique<AssignmentWriter>(request.output_path, total_row_count_ == 0 ? request.id_type : id_type,
-                                                 metadata, /*has_partitions=*/true);
+                                                 metadata, /*has_partitions=*/true, request.id_format);
   }
 
   // If the label file does not list its partitions, they are those of `store`, unless that is null.
