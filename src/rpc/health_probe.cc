@@ -1,9 +1,9 @@
 #include "rpc/health_probe.h"
 
 #include <algorithm>
+#include <boost/scope/scope_exit.hpp>
 #include <nlohmann/json.hpp>
 #include <ranges>
-#include <thread>
 
 #include "base/error.h"
 #include "base/hash.h"
@@ -33,9 +33,13 @@ std::vector<std::string> list_names(const std::vector<NodeConfig>& nodes) {
 std::map<std::string, HealthReport> send_probes(Transport& transport, const std::vector<std::string>& nodes,
                                                 const std::string& request, Milliseconds timeout) {
   const std::stop_source deadline;
-  const std::jthread timer([&](const std::stop_token& stop_token) {
-    get_system_runtime().sleep_for(timeout, stop_token);
+  const auto timer = get_system_runtime().start_task([&] {
+    get_system_runtime().sleep_for(timeout, deadline.get_token());
     deadline.request_stop();
+  });
+  const boost::scope::scope_exit end_timer([&] {
+    deadline.request_stop();
+    timer.wait();
   });
   std::vector<HealthReport> reports(nodes.size());
   run_concurrently(get_system_runtime(), nodes.size(), nodes.size(), [&](std::size_t index) {

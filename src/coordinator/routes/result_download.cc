@@ -39,7 +39,9 @@ void write_points(const ResultReader& reader, std::span<const double> origin, bo
   std::deque<std::future<PartVisitor>> parts;
   for (std::size_t next_index = 0; next_index < reader.get_part_count() || !parts.empty(); parts.pop_front()) {
     for (; next_index < reader.get_part_count() && parts.size() < kPipelinedPartCount; ++next_index) {
-      parts.push_back(std::async(std::launch::async, &ResultReader::decode_part, &reader, next_index));
+      // Deferred only at the host's limit on threads.
+      parts.push_back(
+          std::async(std::launch::async | std::launch::deferred, &ResultReader::decode_part, &reader, next_index));
     }
     parts.front().get()([&](MatrixView rows) {
       if (origin.empty()) return sink(view_bytes(rows.get_values()));
