@@ -23,6 +23,7 @@ def check_night(
     sample = reference.measure_costs(output.centers)
     cells = {
         "Ingest, s": "" if report["ingest_seconds"] is None else f"{report['ingest_seconds']:.2f}",
+        "Ingest between regions, MB": f"{report['ingest_bytes'] / 1e6:.2f}" if "ingest_bytes" in report else "",
         "Job, s": f"{report['job_seconds']:.2f}",
         "CPU s": f"{report['cpu_seconds']:.0f}" if "cpu_seconds" in report else "",
         "Between regions, MB": f"{report['bytes']['cross_region'] / 1e6:.2f}",

@@ -17,6 +17,8 @@ from harness.windows import SitePartitions, ingest_window
 SAMPLING_INTERVAL_SECONDS = 0.05
 # The nodes have finished a job's background work once they use fewer cores than this.
 MAX_IDLE_CORE_COUNT = 0.5
+# A remote site's ingest mostly waits for round trips to the coordinator.
+INGEST_SITES_PER_CORE = 8
 
 
 @dataclass(frozen=True)
@@ -30,10 +32,16 @@ class NightRunner:
     def _config_path(self) -> Path:
         return self.cluster_directory / "cluster.toml"
 
+    def _read_status(self) -> Any:
+        return json.loads(run_command("cluster", "status", directory=self.cluster_directory, json=True))
+
+    def _read_cross_region_bytes(self) -> int:
+        status = self._read_status()
+        return int(status["bytes"]["cross_region"] + status["site_api_bytes"]["cross_region"])
+
     @cached_property
     def _process_roles(self) -> dict[int, str]:
-        status = json.loads(run_command("cluster", "status", directory=self.cluster_directory, json=True))
-        return {node["process_id"]: node["role"] for node in status["nodes"]}
+        return {node["process_id"]: node["role"] for node in self._read_status()["nodes"]}
 
     def _read_usages(self, *roles: str) -> list[tuple[str, ProcessUsage]]:
         usages = ((role, read_process_usage(pid)) for pid, role in self._process_roles.items() if role in roles)
@@ -76,7 +84,9 @@ class NightRunner:
 
     def run_night(self, partitions: SitePartitions, previous: JobOutput | None, **options: Any) -> JobOutput:
         """Ingests and runs one job, which is warm unless `previous` is None."""
-        ingest_seconds = ingest_window(self._config_path, partitions)
+        start_bytes = self._read_cross_region_bytes()
+        ingest_seconds = ingest_window(self._config_path, partitions, INGEST_SITES_PER_CORE)
+        ingest_bytes = self._read_cross_region_bytes() - start_bytes
         output = self.run_job(warm_start=previous.report["job_id"] if previous else None, **options)
-        output.report.update(ingest_seconds=ingest_seconds)
+        output.report.update(ingest_seconds=ingest_seconds, ingest_bytes=ingest_bytes)
         return output

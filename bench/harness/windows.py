@@ -47,13 +47,13 @@ def generate_window(directory: Path, window: Window, generate_options: dict[str,
     return partitions
 
 
-def ingest_window(config_path: Path, partitions: SitePartitions) -> float:
+def ingest_window(config_path: Path, partitions: SitePartitions, sites_per_core: int = 1) -> float:
     """Gives each site exactly these partitions, and returns the seconds. A site reads only new and changed ones."""
 
     def ingest_site(site: str) -> None:
         run_command("ingest", *partitions[site], config=config_path, site=site, register=True, replace=True)
 
     start_time = time.monotonic()
-    with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as executor:
+    with ThreadPoolExecutor(sites_per_core * len(os.sched_getaffinity(0))) as executor:
         list(executor.map(ingest_site, partitions))
     return time.monotonic() - start_time
