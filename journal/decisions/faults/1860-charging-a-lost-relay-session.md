@@ -17,7 +17,7 @@ A write that fails ends the session, and its successor has no bound, so a failed
 **By itself,** before relays stored their slices: the same four restarts on 8 million `embeddings` rows with k = 1,000 end done, with
 780.6 MB reported and 771.5 MB carried.
 
-**Limit.** A relay whose directory is rolled back to an earlier moment of the same job reports too low a bound.
+**Limit.** A directory that is rolled back has too low a bound, which [2802](../../bugs/faults/2802-rolled-back-relay-reported-too-few-bytes.md) detects.
 
 **Tests.** `SessionMarksTest`, `ByteLedgerTest.RestartedRelayReplacesTheChargeOfItsLostSessionWithItsBound`. The simulation checks that
 the reported bytes cover the carried ones under power losses.
