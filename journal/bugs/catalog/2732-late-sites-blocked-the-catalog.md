@@ -7,6 +7,6 @@
 **Fix.** `name_table.cc` sorts the distinct names once, and the rules work on their indexes. A waiting job selects again only after its dataset has changed.
 Unless all of its late sites have changed, it first pauses for 200 times the selection's duration, and at most until its timeout.
 
-**Cost.** One selection on 800 sites takes 21 ms with 28 shared names, 0.11 s with 28 names of each site's own, and 0.19 s with 365 shared ones. With 292,000 distinct names it takes 2.5 s, still under the lock. The list of late sites can lag by the pause.
+**Cost.** One selection on 800 sites takes 21 ms with 28 shared names, 0.11 s with 28 names of each site's own, and 0.19 s with 365 shared ones. With 292,000 distinct names it takes 2.5 s, still under the lock. The list of late sites can lag by the pause. Beside twelve waiting jobs on 40,000 partitions, another dataset's ingest takes 0.07 s, as without them, instead of 0.69 s.
 
 **Test.** `VersionSelectionTest.SitesWithNamesOfTheirOwnAreLateOnlyWithinBounds`.

@@ -5,6 +5,7 @@
 #include <boost/unordered/unordered_flat_set.hpp>
 #include <cmath>
 #include <optional>
+#include <ranges>
 
 #include "catalog/commands/adoption_rules.h"
 #include "catalog/commands/content_rules.h"
@@ -246,6 +247,21 @@ void plan_later_attempt(const CommandInput& input, proto::SiteChange& change) {
   bind_copies(input, puts, change);
 }
 
+// Returns the base of the earliest operation that `operation` may repeat at `site`: one with equal parameters, since
+// which none has committed there.
+std::uint64_t find_first_attempt_index(const CatalogState& state, const proto::OperationRecord& operation,
+                                       std::string_view site) {
+  std::uint64_t index = operation.base_index();
+  for (const proto::OperationRecord& record :
+       state.get_operations().get_records() | std::views::values | std::views::reverse) {
+    if (record.base_index() >= index || record.parameters_digest() != operation.parameters_digest()) continue;
+    const proto::OperationSite* result = find_operation_site(record, site);
+    if (result != nullptr && !result->command_id().empty()) break;
+    index = record.base_index();
+  }
+  return index;
+}
+
 // Returns the command with the operation's base, and with the names that its bound covers.
 proto::Command resolve_operation_command(const proto::OperationRecord& operation, const SiteState& site,
                                          proto::Command command) {
@@ -268,16 +284,22 @@ proto::CatalogEntry plan_command(const CatalogState& state, const RequestContext
   const std::vector<bool> held_partitions = find_held_partitions(site, request.listing());
   std::optional<proto::Command> resolved_command;
   bool has_committed = false;
+  std::uint64_t first_attempt_index = 0;
   if (const std::string& operation_id = request.command().operation_id(); !operation_id.empty()) {
     const proto::OperationRecord& operation = check_site_running(state, operation_id, context.dataset, context.site);
     resolved_command = resolve_operation_command(operation, site, request.command());
     has_committed = !find_operation_site(operation, context.site)->command_id().empty();
+    first_attempt_index = find_first_attempt_index(state, operation, context.site);
   } else if (request.command().is_adoption()) {
     resolved_command = resolve_adoption({context, site, request.command(), held_partitions});
   }
   const proto::Command& command = resolved_command ? *resolved_command : request.command();
-  const CommandInput input{context, site, command, held_partitions,
-                           command.key().empty() ? command.adoption().key_checksum() : compute_checksum(command.key())};
+  const CommandInput input{context,
+                           site,
+                           command,
+                           held_partitions,
+                           command.key().empty() ? command.adoption().key_checksum() : compute_checksum(command.key()),
+                           first_attempt_index};
   check_site_accepts_command(input);
 
   proto::CatalogEntry entry;

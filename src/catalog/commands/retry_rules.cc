@@ -110,8 +110,13 @@ std::set<std::string_view> list_changed_names(const CommandDifference& differenc
 }
 
 // Whether a purge after `known_version` covered the put's name or parent, and did not keep the put's rows under it.
-bool has_purged_name(const SiteState& site, const MatchedPut& put, std::uint64_t known_version) {
+bool has_purged_name(const CommandInput& input, const MatchedPut& put, std::uint64_t known_version) {
+  const SiteState& site = input.site;
   const NameState& name = get_name_state(site, get_parent_partition(put.name));
+  // Every unnamed replacement has the same name, so that stops only one which may be older than the purge.
+  const auto purge = std::ranges::lower_bound(site.version_commits, name.purge_version, {}, &VersionCommit::version);
+  if (is_unnamed_partition(put.name) && purge != site.version_commits.end() && purge->index < input.first_attempt_index)
+    return false;
   return name.purge_version > known_version && std::ranges::none_of(name.partitions, [&](PartitionNumber number) {
            const PartitionState& kept = site.get_partition(number);
            return is_in_version(kept, name.purge_version) && has_same_rows(kept.description, put.put->partition());
@@ -147,7 +152,7 @@ const MatchedPut* find_purged_put(const CommandInput& input, const CommandDiffer
     // A table's empty partition only says that the site has no rows under that name.
     if (added.row_count() == 0 && input.command.has_table()) continue;
     if (put.effect == PutEffect::kAddition &&
-        (has_purged_name(input.site, put, known_version) || std::ranges::any_of(purged, has_rows) ||
+        (has_purged_name(input, put, known_version) || std::ranges::any_of(purged, has_rows) ||
          std::ranges::any_of(added.files(), is_purged_file))) {
       return &put;
     }

@@ -32,7 +32,7 @@ struct Period {
   int number = 0;
 
   [[nodiscard]] bool is_day() const { return fields.size() > 1; }
-  [[nodiscard]] std::string_view get_prefix() const { return {name.data(), fields.front().data()}; }
+  [[nodiscard]] std::string_view get_prefix() const { return {name.begin(), fields.front().begin()}; }
 };
 
 int parse_digits(std::string_view digits) { return std::stoi(std::string(digits)); }
@@ -75,9 +75,9 @@ std::string format_period(const Period& period, int number) {
                           static_cast<int>(static_cast<unsigned>(date.month())),
                           static_cast<int>(static_cast<unsigned>(date.day()))};
   std::string name;
-  const char* copied_end = period.name.data();
+  const char* copied_end = period.name.begin();
   for (const auto& [field, value] : std::views::zip(period.fields, values)) {
-    name += fmt::format("{}{:0{}}", std::string_view(copied_end, field.data()), value, field.size());
+    name += fmt::format("{}{:0{}}", std::string_view(copied_end, field.begin()), value, field.size());
     copied_end = field.end();
   }
   return name.append(copied_end, period.name.end());
