@@ -20,18 +20,8 @@ namespace {
 // An empty file, which is never replaced.
 constexpr std::string_view kLockFileName = "opened1";
 
-std::optional<FileStatus> find_file_status(FileSystem& file_system, const std::filesystem::path& path) {
-  try {
-    return file_system.open_file(path)->get_status();
-  } catch (const Error& error) {
-    if (error.get_code() != ErrorCode::kNotFound) throw;
-    return std::nullopt;
-  }
-}
-
 proto::DiskIdentity make_identity(const proto::DirectoryMarker& marker, const FileStatus& status) {
   proto::DiskIdentity identity;
-  identity.set_disk_id(marker.disk_id());
   identity.set_directory_id(compute_checksum(
       view_bytes(std::array{marker.disk_id(), status.inode, static_cast<std::uint64_t>(status.change_time_ns)})));
   return identity;

@@ -74,11 +74,15 @@ proto::SiteStatus run_command(const std::vector<std::string>& arguments, const p
 }  // namespace
 
 proto::SiteStatus OperationRunner::poll_operation(const proto::SiteOperation& operation) {
-  if (operation.kind() == proto::OPERATION_KIND_INGEST && !operation.is_cancelled()) check_store_();
   Runtime& runtime = get_system_runtime();
   std::shared_ptr<Attempt> attempt;  // Outlives the lock.
   std::unique_lock lock(mutex_);
   const std::pair<std::string, std::string> key(operation.operation_id(), operation.replica_of());
+  if (operation.kind() == proto::OPERATION_KIND_INGEST && !operation.is_cancelled() && !attempts_.contains(key)) {
+    lock.unlock();
+    check_store_();
+    lock.lock();
+  }
   const auto entry = attempts_.find(key);
   attempt = entry != attempts_.end() ? entry->second : std::make_shared<Attempt>();
   attempt->poll_time = runtime.get_monotonic_time();

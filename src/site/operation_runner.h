@@ -29,8 +29,8 @@ class OperationRunner {
 
   // Starts the command unless it is known, and waits for its end for at most wait_ms. The call after a transient
   // failure starts another attempt. A process that has used no CPU time for the operation's site_timeout_seconds, and
-  // for min_stall_timeout, is terminated and fails with kDeadlineExceeded. For an ingest it throws as check_store does,
-  // so that the node is unreachable and another holder takes over.
+  // for min_stall_timeout, is terminated and fails with kDeadlineExceeded. Before each attempt at an ingest it throws
+  // as check_store does, so that the node is unreachable and another holder takes over.
   [[nodiscard]] proto::SiteStatus poll_operation(const proto::SiteOperation& operation);
 
   // Stops and forgets the operations that no request has named for an hour.

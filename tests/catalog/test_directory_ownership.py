@@ -2,7 +2,8 @@
 
 import json
 import shutil
-from contextlib import suppress
+import signal
+import subprocess
 
 import pytest
 from fleet import make_rows
@@ -10,7 +11,8 @@ from replicated_site import has_stored_rows
 from restorable_deployment import RestorableDeployment, with_sqlite
 
 import coreset
-from harness.product import CommandError, run_command
+from harness.product import BINARY_DIRECTORY, CommandError, run_command
+from history.local_cluster import wait_until_stopped
 from polling import wait_until
 
 pytestmark = with_sqlite
@@ -22,47 +24,122 @@ class StagingDeployment(RestorableDeployment):
         return f"{host}:{int(port) + 50}"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a site's directory does not name its node")
+def get_listing(deployment):
+    (dataset,) = json.loads(run_command("partitions", config=deployment.config_path, json=True))["datasets"]
+    return dataset
+
+
+def list_holders(deployment):
+    (site, _) = deployment.create_client().list_partitions()
+    return {entry["name"]: entry["holders"] for entry in site["partitions"]}
+
+
+def purge_day(deployment):
+    return json.loads(deployment.run_site_command("drop-partition", "a", "day", purge=True, json=True))
+
+
+def start_without_volume(deployment, volume):
+    deployment.ingest_rows("a", make_rows(30), partition="day")
+    deployment.stop_node("a")
+    deployment.get_disk("a").rename(volume)
+    deployment.get_disk("a").mkdir()
+    deployment.restart_nodes("a")
+    deployment.wait_for_log("a", "synchronized the store")
+
+
 def test_ingest_on_the_host_of_another_site_is_refused(deployment):
     # Hosts have the same `directory`, so on the host of a, that of b is the disk of a.
     config_path = deployment.config_path.with_name("host-a.toml")
     config_path.write_text(deployment.config_path.read_text().replace('/a"', '/other"').replace('/b"', '/a"'))
-    with suppress(coreset.CoresetError):
+    with pytest.raises(coreset.CoresetError, match="belongs to site=a, expected b"):
         coreset.ingest_rows(make_rows(30), site="b", dataset="new", config_path=config_path)
     assert not has_stored_rows(deployment.get_disk("a"), 30)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a clone has the same cluster ID, and nothing is locked")
-def test_drop_in_a_clone_of_the_cluster_deletes_no_rows_of_the_original(deployment, tmp_path):
+@pytest.mark.parametrize("has_marker", [False, True])
+def test_daemon_leaves_the_disk_of_another_site_to_that_site(deployment, has_marker):
+    disk = deployment.get_disk("a")
+    for site in "ab":
+        deployment.stop_node(site)
+    if not has_marker:
+        (disk / "owner").unlink()
+    shutil.rmtree(deployment.get_disk("b"))
+    deployment.get_disk("b").symlink_to(disk)
+    deployment.restart_nodes("b", "a")
+    deployment.wait_for_log("b", "belongs to site=a, expected b")
+    deployment.ingest_rows("a", make_rows(30), partition="day")
+
+
+@pytest.mark.parametrize("setup", ["own CA", "same CA", "stopped original", "copy"])
+def test_drop_in_a_clone_of_the_cluster_deletes_no_rows_of_the_original(deployment, tmp_path, setup):
     deployment.ingest_rows("a", make_rows(30), partition="day")
     (tmp_path / "staging").mkdir()
     with StagingDeployment(tmp_path / "staging") as staging:
-        # The original's site keeps running, and sees no entry that the clone lacks.
+        # The original's site sees no entry that the clone lacks.
         for node in ("main", "relay"):
             deployment.stop_node(node)
             shutil.copytree(deployment.get_disk(node), staging.get_disk(node), dirs_exist_ok=True)
-        staging.get_disk("a").symlink_to(deployment.get_disk("a"))
+        if setup == "copy":
+            shutil.copytree(deployment.get_disk("a"), staging.get_disk("a"))
+        else:
+            staging.get_disk("a").symlink_to(deployment.get_disk("a"))
+        if setup != "own CA":
+            shutil.copytree(deployment.directory / "credentials", staging.directory / "credentials")
+        if setup == "stopped original":
+            deployment.stop_node("a")
         staging.write_config("ab")
-        staging.restart_nodes("relay", "main")
-        with suppress(CommandError):
-            staging.run_site_command("drop-partition", "a", "day", retry_seconds=120)
+        staging.restart_nodes("a", "relay", "main")
+        staging.wait_for_log("a", "synchronized the store" if setup == "copy" else "belongs to the cluster of")
+        staging.run_site_command("drop-partition", "a", "day", retry_seconds=120)
+        if setup == "copy":
+            wait_until(lambda: not has_stored_rows(staging.get_disk("a"), 30))
+        else:
+            with pytest.raises(CommandError, match="belongs to the cluster of"):
+                staging.run_site_command("site-collect", "a")
     assert has_stored_rows(deployment.get_disk("a"), 30)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an empty mount point passes for the site's disk")
-def test_purge_is_not_confirmed_while_the_volume_with_its_rows_is_not_mounted(deployment, tmp_path):
-    def list_pending_purges():
-        (dataset,) = json.loads(run_command("partitions", config=deployment.config_path, json=True))["datasets"]
-        return dataset["pending_purges"]
-
-    deployment.ingest_rows("a", make_rows(30), partition="day")
-    deployment.stop_node("a")
-    deployment.get_disk("a").rename(tmp_path / "volume")
-    deployment.get_disk("a").mkdir()
-    deployment.restart_nodes("a")
-    # It is also correct to refuse the commands on the empty mount point.
-    with suppress(CommandError):
-        deployment.run_site_command("drop-partition", "a", "day", purge=True)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no listing has a disk_id yet")
+def test_purge_is_pending_until_the_volume_with_its_rows_is_mounted(deployment, tmp_path):
+    start_without_volume(deployment, volume := tmp_path / "volume")
+    assert "a" in purge_day(deployment)["pending_holders"]
+    with pytest.raises(CommandError, match="purged rows remain on another"):
         deployment.run_site_command("site-collect", "a")
-        wait_until(lambda: not list_pending_purges())
-        assert not has_stored_rows(tmp_path / "volume", 30)
+    assert {"site": "a", "holder": "a"} in get_listing(deployment)["pending_purges"]
+
+    # The daemon must not create the directory between the two renames.
+    deployment.processes["a"].send_signal(signal.SIGSTOP)
+    wait_until_stopped(deployment.processes["a"].pid)
+    deployment.get_disk("a").rename(tmp_path / "mount point")
+    volume.rename(deployment.get_disk("a"))
+    deployment.processes["a"].send_signal(signal.SIGCONT)
+    wait_until(lambda: not get_listing(deployment)["pending_purges"])
+    assert not has_stored_rows(deployment.get_disk("a"), 30)
+    assert deployment.count_clustered_rows() == 300
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no listing has a disk_id yet")
+def test_purge_waits_for_a_destroyed_disk_only_if_it_had_the_rows_and_until_it_is_forgotten(deployment, tmp_path):
+    start_without_volume(deployment, tmp_path / "destroyed")
+    deployment.ingest_rows("a", make_rows(20), partition="later")
+    deployment.run_site_command("drop-partition", "a", "later", purge=True)
+    wait_until(lambda: not get_listing(deployment)["pending_purges"])
+    assert "a" in purge_day(deployment)["pending_holders"]
+    deployment.run_site_command("site-collect", "a", forget_former_disks=True)
+    wait_until(lambda: not get_listing(deployment)["pending_purges"])
+
+
+def test_start_on_a_former_host_leaves_the_partitions_of_the_moved_site(deployment, tmp_path):
+    host = deployment.get_host_directory("a")
+    shutil.copytree(deployment.get_disk("a"), tmp_path / "former")
+    config = (host / "cluster.toml").read_text().replace(str(deployment.get_disk("a")), str(tmp_path / "former"))
+    (host / "former.toml").write_text(config.replace(deployment.get_address("a"), deployment.get_address("c")))
+    deployment.ingest_rows("a", make_rows(30), partition="day")
+    command = [BINARY_DIRECTORY / "coresetd", "site", "--config", host / "former.toml", "--name", "a"]
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as former_daemon:
+        try:
+            assert any("synchronized the store" in line for line in former_daemon.stderr)
+        finally:
+            former_daemon.kill()
+    wait_until(lambda: list_holders(deployment) == {"+00000001": ["a"], "day": ["a"]})
+    assert deployment.count_clustered_rows() == 330

@@ -271,6 +271,15 @@ def test_ingest_that_waits_for_a_stalled_process_continues_after_its_timeout(fle
     assert fleet.finish_operation(waiting)["added_row_count"] == 100
 
 
+def test_site_whose_lock_a_stalled_command_holds_fails_by_name(fleet, rows):
+    fleet.finish_operation(ingest_day(fleet, 1, rows))
+    with hold_writer_lock(fleet.get_disk(B)):
+        operation = ingest_day(fleet, 2, rows, sites=[B], site_timeout_seconds=10)
+        wait_until(lambda: list_site_states(fleet.client, operation) != ["running"])
+    with pytest.raises(coreset.CoresetError, match=f"site={B}: another command has locked"):
+        fleet.finish_operation(operation)
+
+
 def test_drop_before_compares_by_value_and_needs_no_site(fleet, tmp_path):
     kept_names = ["+00000001", "day10", "day11", "__HIVE_DEFAULT_PARTITION__"]
     for index, name in enumerate([None, "day2", "day9", *kept_names[1:]]):

@@ -7,10 +7,6 @@ The causes come from reading the code.
 
 | Bug | Cause | Test |
 |---|---|---|
-| A job omits a site whose return the log lost | Retired sites' holders are not asked | `test_lost_commands.py` |
-| An ingest on another site's host, or a clone's drop, changes a site's directory | It names no node, and is not locked | `test_directory_ownership.py` |
-| An unmounted volume confirms a purge | An empty directory passes for the disk | The same |
-| Jobs are refused after a late mount, or a former host's start | A holder does not check and report its disk again | None: only a timeout shows it |
 | A purge omits lost jobs, and labels that the log lacks | It covers only the jobs that it knows as live | `test_unknown_job_erasure.py` |
 | Upgraded rows count twice in another order | Imported partitions have no `row_set_hash` | `test_upgraded_appends.py` |
 | A second upgrade beside the old log, or a way back that misses a site, deletes rows | The import compares only versions; conversion leaves nothing that the earlier release refuses | None: the earlier release must run |

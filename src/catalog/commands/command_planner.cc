@@ -343,7 +343,10 @@ proto::CommandOutcome describe_outcome(const CatalogState& state, const RequestC
   describe_partitions(record.purged_partitions(), *outcome.mutable_purged_partitions());
   describe_partitions(record.repeated_partitions(), *outcome.mutable_repeated_partitions());
   for (const auto& [name, holder] : site.holders) {
-    if (!command.is_purge() || !holder.has_pending_purge() || name == context.holder) continue;
+    if (!command.is_purge()) break;
+    const bool is_pending =
+        (holder.has_pending_purge() && name != context.holder) || site.has_unerased_directory(holder, false);
+    if (!is_pending) continue;
     // A removed node never confirms, so it is named only if it has had any of these rows.
     const auto had_partition = [&](PartitionNumber number) {
       return std::ranges::contains(site.get_partition(number).copies, name, &PartitionCopy::holder);

@@ -10,6 +10,7 @@
 #include "formats/arrow/open_row_reader.h"
 #include "formats/input_listing.h"
 #include "formats/input_tree.h"
+#include "site/directory_owner.h"
 #include "synthetic/synthetic_source.h"
 
 namespace coreset {
@@ -56,20 +57,34 @@ IngestReport run_request(const ClusterConfig& config, ApiClient& client, const s
 
 SegmentStore open_site_store(const ClusterConfig& config, const std::string& site, ApiClient* client,
                              FileSystem& file_system) {
+  const NodeConfig& node = config.get_node(NodeRole::kSite, site);
   SegmentStoreOptions options{.open_row_source = open_synthetic_source,
                               .open_row_reader = open_row_reader,
+                              .identify_disk = std::bind_front(identify_disk, std::ref(file_system), node.directory,
+                                                               describe_owner(config, node)),
                               .retention = config.limits.get_retention()};
   if (client != nullptr) options.import_directory = std::bind_front(import_holder_directory, std::ref(*client), site);
-  return {file_system, config.get_node(NodeRole::kSite, site).directory, site, get_system_runtime(),
-          std::move(options)};
+  return {file_system, node.directory, site, get_system_runtime(), std::move(options)};
 }
 
 void check_daemon_marker(const ClusterConfig& config, const std::string& site) {
+  const std::filesystem::path& directory = config.get_node(NodeRole::kSite, site).directory;
   check_argument(
-      open_site_store(config, site).has_daemon_marker(),
+      is_directory_opened(get_system_file_system(), directory),
       "the daemon of site={} has never opened directory={} on this host; run the command on the site's host, "
       "after `coresetd site` of this release has started there",
-      site, config.get_node(NodeRole::kSite, site).directory.string());
+      site, directory.string());
+  open_site_store(config, site).check_owner();
+}
+
+bool has_daemon_marker(const ClusterConfig& config, const std::string& site) {
+  try {
+    check_daemon_marker(config, site);
+    return true;
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::kInvalidArgument && error.get_code() != ErrorCode::kDataLoss) throw;
+    return false;
+  }
 }
 
 SegmentStore open_holder_store(const ClusterConfig& config, const std::string& site, const std::string& replica_of,

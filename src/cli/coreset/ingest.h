@@ -23,8 +23,11 @@ struct SiteIngestOptions : IngestOptions {
 SegmentStore open_site_store(const ClusterConfig& config, const std::string& site, ApiClient* client = nullptr,
                              FileSystem& file_system = get_system_file_system());
 
-// Throws kInvalidArgument unless the site's daemon uses its directory on this host. Rows in any other would block jobs.
+// Throws kInvalidArgument unless a daemon uses the site's directory on this host, since rows in any other would block
+// jobs, and as identify_disk does if that is another node's or cluster's.
 void check_daemon_marker(const ClusterConfig& config, const std::string& site);
+// Returns false where that throws.
+bool has_daemon_marker(const ClusterConfig& config, const std::string& site);
 
 // Opens the copy of `replica_of` at `site`, or the site's own store if that is empty. Throws kInvalidArgument unless
 // the two are in one region.

@@ -161,7 +161,7 @@ void drop_partitions(const DropCommandOptions& options) {
   SiteCatalog catalog(client, request.dataset, store.get_site(), options.site);
   // Only the coordinator knows the sites whose own node has left the configuration.
   if (!options.replica_of.empty()) refuse_unknown_site([&] { return catalog.send_request({}); });
-  const bool has_disk = open_site_store(config, options.site).has_daemon_marker();
+  const bool has_disk = has_daemon_marker(config, options.site);
   CommitReport report = store.drop_partitions(request, catalog, has_disk);
   if (request.should_purge && !has_disk) report.outcome.add_pending_holders(options.site);
   if (options.client.is_json) {

@@ -24,6 +24,7 @@ struct SiteCommandOptions {
   std::vector<std::string> adopted_objects;
   std::vector<std::string> discarded_objects;
   std::optional<std::uint64_t> if_version;
+  bool forgets_former_disks = false;
 
   [[nodiscard]] SegmentStore open_store(ApiClient& api_client) const {
     const ClusterConfig config = load_cluster_config(client.config_path);
@@ -152,8 +153,16 @@ void collect_garbage(const SiteCommandOptions& options) {
   const std::stop_token interrupt = watch_interrupts();
   ApiClient client = options.client.create_site_client(options.site, interrupt);
   SegmentStore store = options.open_store(client);
-  const CollectionReport report = store.synchronize_all(fetch_held_datasets(client, options.site),
-                                                        make_catalog_factory(client, options.site), interrupt);
+  proto::CatalogRequest additions;
+  additions.mutable_listing()->set_forgets_former_disks(options.forgets_former_disks);
+  const CollectionReport report = store.synchronize_all(
+      fetch_held_datasets(client, options.site), make_catalog_factory(client, options.site), interrupt, additions);
+  if (report.has_unerased_disk) {
+    throw Error(ErrorCode::kUnavailable,
+                "this disk is collected, but purged rows remain on another that site={} has had; mount that disk, or "
+                "pass --forget-former-disks if it is erased or destroyed",
+                options.site);
+  }
   if (options.client.is_json) {
     const Json document{{"removed_object_count", report.removed_object_count},
                         {"removed_file_count", report.removed_file_count}};
@@ -180,7 +189,10 @@ const CommandRegistration kAcceptRegistration("site-accept", [](CLI::App& comman
 });
 
 const CommandRegistration kCollectRegistration("site-collect", [](CLI::App& command) {
-  define_site_command(command, "Remove a site's unneeded rows and labels; run it on the site's host", collect_garbage);
+  const auto options = define_site_command(
+      command, "Remove a site's unneeded rows and labels; run it on the site's host", collect_garbage);
+  command.add_flag("--forget-former-disks", options->forgets_former_disks,
+                   "Purges no longer wait for the disks that this one has replaced");
 });
 
 }  // namespace

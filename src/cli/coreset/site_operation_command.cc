@@ -57,6 +57,9 @@ void run_ingest(const ClusterConfig& config, const NodeConfig& site, const proto
                              .operation_id = operation.operation_id(),
                              .reader = decode_reader_options(parameters)}};
   options.replica_of = operation.replica_of();
+  // The wait for the lock uses CPU time, so the daemon does not take it for a stall.
+  options.writer_stall_timeout =
+      std::max<Milliseconds>(std::chrono::seconds(parameters.site_timeout_seconds()), config.limits.progress_timeout);
   if (parameters.has_table_id()) {
     options.table.emplace().set_table_id(parameters.table_id());
     *options.table->mutable_selection() = parameters.table_selection();
@@ -103,7 +106,7 @@ proto::SiteStatus run_command(const std::filesystem::path& config_path, const Cl
 void check_directory_kept(const ClusterConfig& config, const NodeConfig& site, const Error& error) {
   const bool lacks_own_file = error.get_code() == ErrorCode::kNotFound &&
                               std::string_view(error.what()).contains((site.directory / "").native());
-  if (!lacks_own_file && open_site_store(config, site.name).has_daemon_marker()) return;
+  if (!lacks_own_file && has_daemon_marker(config, site.name)) return;
   throw Error(ErrorCode::kUnavailable, "site={} has lost files of directory={}, or has not yet opened it: {}",
               site.name, site.directory.string(), error.what());
 }

@@ -66,12 +66,13 @@ void wait_for_shutdown(const NodeConfig& node, const std::function<void()>& expi
 
 void run_site(ClusterConfig config, const std::filesystem::path& config_path, const NodeConfig& node) {
   set_object_store_provider(get_object_store_in_module);
+  DirectoryLock directory_lock(get_system_file_system(), node.directory);
   SegmentStore store(get_system_file_system(), node.directory, node.name, get_system_runtime(),
                      {.open_row_source = &open_synthetic_source,
                       .open_row_reader = &open_row_reader_in_module,
                       .import_directory = std::bind_front(import_node_directory, config_path, node.name),
+                      .identify_disk = [&directory_lock] { return directory_lock.identify_disk(); },
                       .retention = config.limits.get_retention()});
-  try_create_daemon_marker(store);
   OperationRunner operations({std::filesystem::read_symlink("/proc/self/exe").replace_filename("coreset"),
                               "site-operation", "--config=" + config_path.string(), "--site=" + node.name},
                              config.limits.progress_timeout,
@@ -79,7 +80,7 @@ void run_site(ClusterConfig config, const std::filesystem::path& config_path, co
   const CatalogClientFactory open_catalog = make_node_catalog_factory(config_path, node.name);
   Scrubber scrubber(store, get_system_runtime(), open_catalog);
   SiteService service(store, get_system_runtime(), open_catalog, &operations, &scrubber);
-  StoreSynchronizer synchronizer(store, config_path);
+  StoreSynchronizer synchronizer(store, directory_lock, config, config_path);
   const auto get_store_error = [&] {
     const std::string error = synchronizer.get_error();
     return error.empty() ? scrubber.get_error() : error;

@@ -9,6 +9,7 @@
 #include "coordinator/admission/pinned_versions.h"
 #include "coordinator/admission/version_selection.h"
 #include "coordinator/lifecycle/active_job.h"
+#include "coordinator/lifecycle/idle_holders.h"
 #include "coordinator/lifecycle/job_series.h"
 #include "coordinator/lifecycle/plan_lineage.h"
 
@@ -226,9 +227,11 @@ void clear_pin(const LeaderContext& leader, const proto::JobRecord& record) {
 // Returns true if the log has every watermark in `replies`. Otherwise waits until those holders no longer answer with
 // such a watermark, and returns false.
 bool check_watermarks(const LeaderContext& leader, ActiveJob& job, const proto::JobRecord& record,
-                      proto::VersionList replies) {
+                      proto::VersionList replies, const RegionProbes& idle_holders) {
   bool has_diverged = false;
   for (Milliseconds interval = kCatalogPollInterval;; interval = std::min(2 * interval, kMaxProbeInterval)) {
+    replies.MergeFrom(probe_idle_holders(leader, record.specification().parameters().dataset(), idle_holders,
+                                         job.stop_source.get_token()));
     std::vector<proto::BlockingNode> nodes;
     std::vector<proto::HolderProbe> probes;
     std::set<std::pair<std::string, std::string>> checked_holders;
@@ -339,11 +342,14 @@ void pin_job(const LeaderContext& leader, ActiveJob& job, const proto::JobRecord
     const proto::VersionList versions = commit_pin(leader, job, record);
     check_memory(compute_job_size(record.specification(), versions), leader.config.limits);
     std::vector<proto::HolderProbe> probes;
+    RegionProbes idle_holders;
     if (!record.has_fixed_versions()) {
-      probes =
-          list_holder_probes(leader.config, leader.catalog.read_state()->get_dataset(parameters.dataset()), versions);
+      const auto state = leader.catalog.read_state();
+      const DatasetCatalog& catalog = state->get_dataset(parameters.dataset());
+      probes = list_holder_probes(leader.config, catalog, versions);
+      idle_holders = list_idle_holders(leader.config, catalog, record.specification(), versions, probes);
     }
-    if (check_watermarks(leader, job, record, job.get_runner()->pin_versions(versions, probes))) break;
+    if (check_watermarks(leader, job, record, job.get_runner()->pin_versions(versions, probes), idle_holders)) break;
   }
   leader.lifecycle.update_active_job(job, [&](proto::JobRecord& stored) {
     if (stored.state() == proto::JOB_STATE_PINNING) stored.set_state(proto::JOB_STATE_QUEUED);

@@ -1,6 +1,7 @@
 #include "storage/file_system/file_system.h"
 
 #include "base/buffer.h"
+#include "base/error.h"
 
 namespace coreset {
 namespace {
@@ -28,6 +29,15 @@ void create_durable_directory(FileSystem& file_system, const std::filesystem::pa
     file_system.create_directory(directory);
   }
   file_system.sync_directory(directory.parent_path());
+}
+
+std::optional<FileStatus> find_file_status(FileSystem& file_system, const std::filesystem::path& path) {
+  try {
+    return file_system.open_file(path)->get_status();
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::kNotFound) throw;
+    return std::nullopt;
+  }
 }
 
 std::string read_whole_file(FileSystem& file_system, const std::filesystem::path& path) {

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -112,6 +113,9 @@ FileSystem& get_unsynced_file_system();
 // Creates `directory` and its missing ancestors, and makes its entry durable. A directory is created only once its
 // parent's entry is durable, so callers may skip this for a directory in which they find an entry of theirs.
 void create_durable_directory(FileSystem& file_system, const std::filesystem::path& directory);
+
+// Returns nothing if the file is missing.
+std::optional<FileStatus> find_file_status(FileSystem& file_system, const std::filesystem::path& path);
 
 std::string read_whole_file(FileSystem& file_system, const std::filesystem::path& path);
 

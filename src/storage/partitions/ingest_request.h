@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "base/runtime.h"
 #include "formats/row_reader.h"
 #include "proto/catalog_request.pb.h"
 
@@ -58,6 +59,8 @@ struct IngestOptions {
   std::optional<std::uint64_t> if_version;
   // Set if the ingest is an attempt at that operation; see proto::Command.
   std::string operation_id;
+  // Fails with kDeadlineExceeded if another writer holds the lock for this long without changing a file.
+  Milliseconds writer_stall_timeout = Milliseconds::max();
   // The options with which the inputs open their readers.
   ReaderOptions reader;
   std::stop_token stop_token;

@@ -184,7 +184,15 @@ std::optional<proto::DirectoryMarker> read_marker(FileSystem& file_system, const
 
 void write_marker(FileSystem& file_system, const std::filesystem::path& store_directory,
                   const proto::DirectoryMarker& marker) {
-  replace_file(file_system, store_directory / kMarkerFileName, encode_file(kMarkerFormat, marker));
+  const std::filesystem::path path = store_directory / kMarkerFileName;
+  try {
+    replace_file(file_system, path, encode_file(kMarkerFormat, marker));
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::kResourceExhausted) throw;
+    // An outdated marker would refuse the commands that free space.
+    file_system.remove_file(path);
+    replace_file(file_system, path, encode_file(kMarkerFormat, marker));
+  }
 }
 
 }  // namespace coreset

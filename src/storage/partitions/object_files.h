@@ -42,7 +42,7 @@ void write_view(const DatasetDirectory& directory, const proto::SiteView& view);
 // Returns nothing if the file is missing or damaged. Otherwise sets `status` to that of the file.
 std::optional<proto::DirectoryMarker> read_marker(FileSystem& file_system, const std::filesystem::path& store_directory,
                                                   FileStatus& status);
-// Replaces the marker atomically and durably.
+// Replaces the marker durably, and atomically unless the disk is full.
 void write_marker(FileSystem& file_system, const std::filesystem::path& store_directory,
                   const proto::DirectoryMarker& marker);
 

@@ -162,6 +162,18 @@ TEST_F(LockedDatasetTest, DirectoryWithUnknownFilesIsImportedOrLeftAlone) {
   EXPECT_EQ(collect_garbage().removed_object_count, 1);
 }
 
+TEST_F(LockedDatasetTest, OperatorsFilesStopNoCommandAndStay) {
+  ingest_day(1);
+  const std::filesystem::path row_path = find_files(".rows").at(0);
+  const std::vector<std::filesystem::path> paths{row_path.string() + ".bak", row_path.parent_path() / "Thumbs.db"};
+  for (const std::filesystem::path& path : paths) disk.create_file(path);
+  ingest_day(2);
+  drop_partitions({"1"}, true);
+  EXPECT_THAT(read_ids(), ElementsAre("shopper-2"));
+  EXPECT_FALSE(has_stored_bytes("shopper-1"));
+  for (const std::filesystem::path& path : paths) EXPECT_TRUE(find_file_status(disk, path));
+}
+
 TEST_F(LockedDatasetTest, DivergedDiskDeletesAndCommitsNothing) {
   ingest_day(1);
   const std::uint64_t log_index = get_log_index();

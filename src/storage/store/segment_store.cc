@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <exception>
 #include <functional>
+#include <ranges>
 #include <utility>
 
 #include "base/error.h"
@@ -17,8 +18,6 @@ namespace {
 
 // The epoch is stored as the name of an empty file. The 1 is the format version of the name.
 constexpr std::string_view kEpochPrefix = "epoch1-";
-// An empty file too.
-constexpr std::string_view kDaemonMarkerName = "opened1";
 constexpr std::string_view kReplicaPrefix = "replica-";
 // Four concurrent jobs then stay within a site's 512 MiB.
 constexpr std::size_t kMaxAnonymousScratchBytes = std::size_t{96} << 20;
@@ -30,16 +29,40 @@ std::filesystem::path normalize_directory(const std::filesystem::path& directory
   return path.has_filename() ? path : path.parent_path();
 }
 
+// Covers the names and sizes of the objects' files.
+std::uint64_t compute_files_checksum(const DatasetDirectory& directory) {
+  std::uint64_t checksum = 0;
+  for (const DatasetListing listing = directory.list_files();
+       const std::filesystem::path& path : listing.objects | std::views::values | std::views::join) {
+    const FileStatus status = find_file_status(directory.get_file_system(), path).value_or(FileStatus());
+    checksum = compute_checksum(path.native(), checksum + status.size_bytes);
+  }
+  return checksum;
+}
+
 // Calls `begin_wait` once if another writer holds the lock.
 std::unique_ptr<FileLock> wait_for_writer_lock(const DatasetDirectory& directory, Runtime& runtime,
                                                const std::stop_token& stop_token,
-                                               const std::function<void()>& begin_wait = nullptr) {
+                                               const std::function<void()>& begin_wait = nullptr,
+                                               Milliseconds stall_timeout = Milliseconds::max()) {
   directory.create_if_new();
+  std::uint64_t files_checksum = 0;
+  Milliseconds check_time{};
   for (bool is_waiting = false; !stop_token.stop_requested(); is_waiting = true) {
     if (std::unique_ptr<FileLock> lock = directory.try_lock_writer()) return lock;
     if (!is_waiting) {
       if (begin_wait) begin_wait();
       spdlog::info("waiting for another ingest or synchronization in {}", directory.get_path().string());
+    }
+    if (!is_waiting || runtime.get_monotonic_time() - check_time >= stall_timeout) {
+      const std::uint64_t previous_checksum = std::exchange(files_checksum, compute_files_checksum(directory));
+      if (is_waiting && files_checksum == previous_checksum) {
+        throw Error(ErrorCode::kDeadlineExceeded,
+                    "another command has locked {} and written nothing for timeout_ms={}; end that command, and repeat "
+                    "this one",
+                    directory.get_path().string(), stall_timeout.count());
+      }
+      check_time = runtime.get_monotonic_time();
     }
     runtime.sleep_for(kLockPollInterval, stop_token);
   }
@@ -96,16 +119,6 @@ StoreContext SegmentStore::locate_dataset(const std::string& dataset) const {
   check_argument(!dataset.empty() && dataset.size() <= kMaxNameSizeBytes,
                  "dataset name has size_bytes={}, expected 1 to {}", dataset.size(), kMaxNameSizeBytes);
   return {site_, dataset, DatasetDirectory::locate_dataset(file_system_, directory_, dataset), runtime_, options_};
-}
-
-bool SegmentStore::has_daemon_marker() const {
-  return file_system_.has_directory(directory_) &&
-         std::ranges::contains(file_system_.list_directory(directory_), kDaemonMarkerName);
-}
-
-void SegmentStore::create_daemon_marker() {
-  create_durable_directory(file_system_, directory_);
-  file_system_.create_file(directory_ / kDaemonMarkerName);
 }
 
 proto::LogPosition SegmentStore::check_selection(const std::string& dataset, const proto::SiteVersion& selection,
@@ -176,8 +189,10 @@ IngestReport SegmentStore::ingest_rows(const IngestRequest& request, CatalogClie
     message.set_is_waiting(true);
     base_index = catalog.send_request(message).position().index();
   };
-  LockedDataset dataset(
-      context, wait_for_writer_lock(context.directory, runtime_, request.options.stop_token, read_base_index), catalog);
+  LockedDataset dataset(context,
+                        wait_for_writer_lock(context.directory, runtime_, request.options.stop_token, read_base_index,
+                                             request.options.writer_stall_timeout),
+                        catalog);
   dataset.synchronize();
   return run_ingest(request, dataset, base_index.value_or(dataset.get_first_index()));
 }

@@ -45,9 +45,6 @@ class SegmentStore {
   // Returns the store for this node's copy of `site`: this one's directory, or a subdirectory for another site.
   [[nodiscard]] SegmentStore locate_site(const std::string& site) const;
 
-  // The marker shows that the node's daemon uses this directory, and not one of the same path on another host.
-  [[nodiscard]] bool has_daemon_marker() const;
-  void create_daemon_marker();
   // Throws as SegmentStoreOptions::identify_disk does.
   void check_owner() const { options_.identify_disk(); }
 
