@@ -31,6 +31,8 @@ from coreset.trust_store import TrustStore
 CERTIFICATE_RELOAD_SECONDS = 2
 FIRST_RETRY_DELAY_SECONDS = 0.01
 MAX_RETRY_DELAY_SECONDS = 0.25
+# Equals kProtocolVersion in src/rpc/wire_format.h. A coordinator with another one refuses every request.
+PROTOCOL_VERSION = 14
 
 Result = TypeVar("Result")
 
@@ -105,6 +107,11 @@ def decode_error(response: http.client.HTTPResponse) -> Exception:
         return RetryableResponseError(f"HTTP status={response.status}", None)
     if code == UnavailableError.code:
         return RetryableResponseError(message, (document.get("leader") or {}).get("url"))
+    if "unknown parameter protocol_version;" in message:
+        return InvalidArgumentError(
+            f"the coordinator has an earlier protocol version than this package's {PROTOCOL_VERSION}; "
+            "run the same release of coreset, coresetd and the Python package on both"
+        )
     return ERROR_CLASSES_BY_CODE.get(code, CoresetError)(message)
 
 
@@ -145,6 +152,7 @@ class Transport:
     ) -> Result:
         """Retries for `retry_seconds` after the first failure, and then once more per coordinator."""
         encoded_body = None if body is None else encode_body(body)
+        versioned_target = f"{target}{'&' if '?' in target else '?'}protocol_version={PROTOCOL_VERSION}"
         address = self._leader_address
         candidates = list(dict.fromkeys([address, *self._addresses]))
         failures: dict[tuple[str, int], Exception] = {}
@@ -160,7 +168,7 @@ class Transport:
                 with closing(connection):
                     connection.connect()
                     trust_store.check_is_not_revoked(connection.sock.getpeercert())
-                    connection.request(method, target, encoded_body, make_headers(self._get_token()))
+                    connection.request(method, versioned_target, encoded_body, make_headers(self._get_token()))
                     with connection.getresponse() as response:
                         if response.status != http.client.OK:
                             raise decode_error(response)

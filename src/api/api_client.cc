@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <utility>
 
 #include "api/json.h"
 #include "rpc/credentials.h"
@@ -56,7 +57,7 @@ struct ApiClient::State {
   std::string exchange(HttpRequest request, Milliseconds wait_time, const std::function<void()>& begin_attempt = {},
                        const BodySink& body_sink = {}) {
     request.headers.emplace("content-type", "application/json");
-    request.headers.emplace(kProtocolVersionHeader, std::to_string(kProtocolVersion));
+    const std::string target = std::exchange(request.target, add_protocol_version(request.target));
     if (!options.keeps_connections) request.headers.emplace("connection", "close");
     // Every site may send a command at once, and the leader plans one at a time.
     const int stall_factor = options.site.empty() ? 1 : kStallTimeoutFactor;
@@ -81,8 +82,13 @@ struct ApiClient::State {
         }
         const Json body = Json::parse(response.body, nullptr, false);
         named_leader = find_string(body, "/leader/name", "");
+        const std::string message = find_string(body, "/error/message", fmt::format("HTTP status={}", response.status));
+        check_argument(!message.contains(fmt::format("unknown parameter {};", kProtocolVersionParameter)),
+                       "coordinator={} has an earlier protocol version than this program's {}; run the same release of "
+                       "coreset, coresetd and the Python package on both",
+                       coordinators[index].name, kProtocolVersion);
         throw Error(parse_error_name(find_string(body, "/error/code", response.status == 503 ? "unavailable" : "")),
-                    "{}", find_string(body, "/error/message", fmt::format("HTTP status={}", response.status)));
+                    "{}", message);
       } catch (const Error& error) {
         if (error.get_code() != ErrorCode::kUnavailable) throw;
         const Milliseconds now = runtime.get_monotonic_time();
@@ -90,7 +96,7 @@ struct ApiClient::State {
         if (std::chrono::duration<double>(now - *first_failure_time).count() >= options.retry_seconds &&
             ++final_attempt_count >= coordinators.size()) {
           throw Error(ErrorCode::kUnavailable, "no coordinator served {} {} within retry_seconds={}: {}",
-                      request.method, request.target, options.retry_seconds, error.what());
+                      request.method, target, options.retry_seconds, error.what());
         }
       }
       const std::size_t named_index =
@@ -141,6 +147,11 @@ Json ApiClient::poll_resource(const std::string& path, Milliseconds wait_time) {
 void ApiClient::download(const std::string& target, const std::function<void()>& begin_attempt,
                          const std::function<void(std::string_view)>& write_bytes) {
   state_->exchange({.target = target}, {}, begin_attempt, write_bytes);
+}
+
+std::string add_protocol_version(const std::string& target) {
+  return fmt::format("{}{}{}={}", target, target.contains('?') ? '&' : '?', kProtocolVersionParameter,
+                     kProtocolVersion);
 }
 
 std::string make_job_target(const std::string& job_id) {

@@ -14,8 +14,12 @@
 
 namespace coreset {
 
-// Has the caller's kProtocolVersion, which the routes that change a holder's records require.
-inline constexpr const char* kProtocolVersionHeader = "coreset-protocol-version";
+// The query parameter with the caller's kProtocolVersion, which the routes that change a holder's records require. A
+// release that compares no versions would ignore a header, but refuses an unknown parameter before it has any effect.
+inline constexpr const char* kProtocolVersionParameter = "protocol_version";
+
+// Returns `target` with that parameter.
+[[nodiscard]] std::string add_protocol_version(const std::string& target);
 
 struct ApiClientOptions {
   // Measured from a request's first failure. The default covers a standby's takeover.

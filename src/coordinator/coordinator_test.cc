@@ -21,8 +21,6 @@
 namespace coreset {
 namespace {
 
-const std::pair<std::string, std::string> kVersionHeader(kProtocolVersionHeader, std::to_string(kProtocolVersion));
-
 using testing::HasSubstr;
 
 // Checks `value` against the subset of JSON Schema that the OpenAPI document uses.
@@ -89,11 +87,10 @@ class CoordinatorTest : public testing::Test {
   }
 
   HttpResponse send_request(const std::string& method, const std::string& target, const std::string& body = "") {
-    HttpResponse response =
-        coordinator->handle_request({.method = method,
-                                     .target = target,
-                                     .headers = {{"authorization", "Bearer " + token}, kVersionHeader},
-                                     .body = body});
+    HttpResponse response = coordinator->handle_request({.method = method,
+                                                         .target = add_protocol_version(target),
+                                                         .headers = {{"authorization", "Bearer " + token}},
+                                                         .body = body});
     if (response.write_body) {
       response.write_body([&](std::string_view bytes) { response.body += bytes; });
       response.write_body = nullptr;
@@ -330,11 +327,11 @@ TEST_F(CoordinatorTest, RecordedHolderWithoutWritePermissionOnlySynchronizes) {
   drop.mutable_command()->set_command_id(std::string(16, 'c'));
   drop.mutable_command()->add_drops("+00000001");
   const auto send_as_replica = [&](const proto::CatalogRequest& request) {
-    return coordinator->handle_request({.method = "POST",
-                                        .target = "/v1/datasets/default/sites/west%2F0/holders/west%2F1/catalog",
-                                        .headers = {kVersionHeader},
-                                        .body = request.SerializeAsString(),
-                                        .client_site = "west/1"});
+    return coordinator->handle_request(
+        {.method = "POST",
+         .target = add_protocol_version("/v1/datasets/default/sites/west%2F0/holders/west%2F1/catalog"),
+         .body = request.SerializeAsString(),
+         .client_site = "west/1"});
   };
   expect_error(send_as_replica(synchronization), 403, "replica_of");
   send_catalog_request("default", "west/0", "west/1", synchronization);
@@ -355,9 +352,12 @@ TEST_F(CoordinatorTest, HolderOfAnotherProtocolVersionIsRefusedByName) {
                         .target = "/v1/datasets/default/sites/west%2F0/holders/west%2F0/" + route,
                         .headers = {{"authorization", "Bearer " + token}}};
     expect_error(coordinator->handle_request(request), 400, "holder=west/0 has an earlier one");
-    request.headers[kProtocolVersionHeader] = "999";
-    expect_error(coordinator->handle_request(request), 400, "holder=west/0 has protocol_version=999");
+    request.target += "?protocol_version=999";
+    expect_error(coordinator->handle_request(request), 400, "its caller has protocol_version=999");
   }
+  const HttpRequest request{.target = "/v1/jobs?protocol_version=999",
+                            .headers = {{"authorization", "Bearer " + token}}};
+  expect_error(coordinator->handle_request(request), 400, "its caller has protocol_version=999");
 }
 
 TEST_F(CoordinatorTest, DownloadsMatchTheReportAndSurviveRestart) {

@@ -1,9 +1,7 @@
 """A replica whose node has neither replica_of nor the API token follows its site, and cannot change it."""
 
 import http.client
-import re
 import ssl
-import subprocess
 from contextlib import closing
 
 import numpy as np
@@ -14,7 +12,8 @@ from replicated_site import has_stored_rows
 from restorable_deployment import with_sqlite
 
 import coreset
-from harness.product import BINARY_DIRECTORY
+from coreset.transport import PROTOCOL_VERSION
+from harness.product import run_command
 from polling import wait_until
 
 pytestmark = with_sqlite
@@ -79,16 +78,29 @@ def test_replica_cannot_import_its_site(deployment):
     context.check_hostname = False
     context.load_cert_chain(credentials / "nodes/b.pem")
 
-    version_text = subprocess.check_output([BINARY_DIRECTORY / "coresetd", "--version"], text=True)
-    headers = {"coreset-protocol-version": re.search(r"protocol_version=(\d+)", version_text)[1]}
-
     def send_empty_request(route):
         with closing(http.client.HTTPConnection(deployment.get_address("main"))) as connection:
             connection.connect()
             # The server requests a certificate only from a client that sends the nodes' server name.
             connection.sock = context.wrap_socket(connection.sock, server_hostname="node.invalid")
-            connection.request("POST", f"/v1/datasets/default/sites/a/holders/b/{route}", b"", headers)
+            connection.request(
+                "POST", f"/v1/datasets/default/sites/a/holders/b/{route}?protocol_version={PROTOCOL_VERSION}", b""
+            )
             return connection.getresponse().status
 
     assert send_empty_request("catalog") == 200
     assert send_empty_request("import") == 403
+
+
+def test_assigned_holder_accepts_its_diverged_copy_without_the_token(deployment):
+    client = deployment.create_client()
+    client.set_copies(2)
+    wait_until(lambda: client.get_copies()["missing_copy_count"] == 0)
+    deployment.back_up_disks("relay", "main")
+    deployment.ingest_rows("a", make_rows(30), partition="day")
+    wait_until(lambda: client.get_copies()["missing_copy_count"] == 0)
+    deployment.restore_disks("relay", "main")
+    for holder, site in (("a", None), ("b", None), ("b", "a"), ("a", "b")):
+        config_path = deployment.get_host_directory(holder) / "cluster.toml"
+        run_command("site-accept", config=config_path, site=holder, replica_of=site, adopt="all")
+    assert deployment.count_clustered_rows() == 330

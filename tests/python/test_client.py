@@ -10,6 +10,7 @@ from http.server import BaseHTTPRequestHandler, HTTPServer
 from io import BytesIO
 from pathlib import Path
 from unittest.mock import ANY
+from urllib.parse import parse_qs, urlsplit
 
 import numpy as np
 import pyarrow as pa
@@ -19,7 +20,8 @@ from interface_support import REPOSITORY, compute_squared_distances, list_nodes,
 
 import coreset
 from coreset.documents import JobParameters, JobResult
-from harness.product import read_output, run_command
+from coreset.transport import PROTOCOL_VERSION
+from harness.product import CommandError, read_output, run_command
 from polling import wait_until
 
 
@@ -150,12 +152,14 @@ def encode_npy(array):
 
 
 @contextmanager
-def serve_responses(cluster, responses):
+def serve_responses(cluster, responses, targets=None):
     """Sends each (status, body, content_length) in turn as a coordinator. Yields its URL, a client and the requests."""
     request_bodies = []
 
     class Handler(BaseHTTPRequestHandler):
         def do_POST(self):
+            if targets is not None:
+                targets.append(self.path)
             request_bodies.append(self.rfile.read(int(self.headers.get("content-length", 0))))
             status, body, content_length = responses[min(len(request_bodies), len(responses)) - 1]
             self.send_response(status)
@@ -186,6 +190,21 @@ def test_retry_goes_to_the_named_leader_with_the_same_key(cluster):
     with serve_responses(cluster, responses) as (_, client, request_bodies):
         job = run_job(client)
     assert [json.loads(body)["idempotency_key"] for body in request_bodies] == 2 * [job["idempotency_key"]]
+
+
+def test_coordinator_that_compares_no_protocol_versions_is_refused(cluster):
+    """Such a release refuses every query parameter that it does not know, before the request has any effect."""
+    message = "the query of /v1/jobs has the unknown parameter protocol_version; see /v1/openapi.json"
+    responses = [(400, json.dumps({"error": {"code": "invalid_argument", "message": message}}).encode(), None)]
+    config_path, targets = cluster.config_path.with_name("earlier.toml"), []
+    with serve_responses(cluster, responses, targets) as (url, client, _):
+        with pytest.raises(coreset.InvalidArgumentError, match="has an earlier protocol version"):
+            client.list_jobs()
+        addresses = (url.removeprefix("https://") for url in (cluster.urls[0], url))
+        config_path.write_text(cluster.config_path.read_text().replace(*addresses))
+        with pytest.raises(CommandError, match="has an earlier protocol version"):
+            run_command("cancel", "job", config=config_path)
+    assert [parse_qs(urlsplit(target).query)["protocol_version"] for target in targets] == [[str(PROTOCOL_VERSION)]] * 2
 
 
 def test_truncated_download_is_repeated_and_never_returned(cluster, rows):

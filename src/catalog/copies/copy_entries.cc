@@ -125,14 +125,16 @@ proto::CatalogEntry plan_transfer_recovery(const CatalogState& state, const Requ
     // The log may have lost the partition too, and may have given its number to another.
     const auto match = std::ranges::find_last_if(name->second.partitions, [&](PartitionNumber number) {
       const PartitionState& partition = site.get_partition(number);
-      return (copy.partition_number() == 0 || copy.partition_number() == number) && !partition.is_current() &&
-             is_copy_of(partition, copy);
+      if (!is_copy_of(partition, copy)) return false;
+      if (partition.is_current()) return copy.partition_number() != 0;
+      return copy.partition_number() == 0 || copy.partition_number() == number;
     });
     if (match.empty()) continue;
     proto::ObjectBinding& binding = *change.add_objects();
     binding.set_object_id(copy.object_id());
     binding.set_partition_number(match.front());
     if (copy.partition_number() != 0) binding.set_is_registered(false);
+    if (site.get_partition(match.front()).is_current()) *binding.mutable_files() = copy.partition().files();
   }
   return change.objects().empty() ? proto::CatalogEntry() : entry;
 }

@@ -28,7 +28,8 @@ namespace coreset {
 [[nodiscard]] proto::CatalogEntry plan_copy_binding(const CatalogState& state, const RequestContext& context,
                                                     const proto::CatalogRequest& request);
 
-// Binds the transferred_objects of removed partitions, whose transfers the log has lost. An adoption would return them.
+// Binds the transferred_objects whose transfers the log has lost. An adoption would return a removed partition, and
+// needs a write permission that an assigned holder lacks.
 [[nodiscard]] proto::CatalogEntry plan_transfer_recovery(const CatalogState& state, const RequestContext& context,
                                                          const proto::CatalogRequest& request);
 

@@ -6,6 +6,7 @@
 #include <array>
 #include <ranges>
 
+#include "api/api_client.h"
 #include "coordinator/admission/job_admission.h"
 #include "coordinator/operations/operation_request.h"
 #include "coordinator/routes/api_call.h"
@@ -19,6 +20,8 @@
 #include "coordinator/routes/operation_routes.h"
 #include "coordinator/routes/profile_route.h"
 #include "coordinator/routes/result_download.h"
+#include "rpc/node_name.h"
+#include "rpc/wire_format.h"
 
 namespace coreset {
 namespace {
@@ -288,6 +291,12 @@ std::optional<std::map<std::string, std::string>> match_path(std::string_view pa
 
 HttpResponse route_request(const ApiContext& context, const HttpRequest& request) {
   HttpTarget target = parse_target(request.target);
+  if (const auto version = target.query.find(kProtocolVersionParameter); version != target.query.end()) {
+    check_argument(version->second == std::to_string(kProtocolVersion),
+                   "coordinator={} has protocol_version={}, but its caller has protocol_version={:.16}; run the same "
+                   "release of coreset, coresetd and the Python package on both",
+                   context.node_name, kProtocolVersion, escape_name(version->second));
+  }
   for (const Route& route : kRoutes) {
     if (route.method != request.method) continue;
     auto parameters = match_path(route.path, target.segments);
@@ -297,7 +306,7 @@ HttpResponse route_request(const ApiContext& context, const HttpRequest& request
     const RequestSchema& schema = get_request_schema(route.method, route.path);
     // A filter that was ignored, such as state=failed, would select the wrong jobs.
     for (const auto& [name, value] : target.query) {
-      check_argument(schema.query_names.contains(name),
+      check_argument(name == kProtocolVersionParameter || schema.query_names.contains(name),
                      "the query of {} has the unknown parameter {:.100}; see /v1/openapi.json", route.path, name);
     }
     parameters->merge(target.query);

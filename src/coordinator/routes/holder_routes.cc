@@ -63,14 +63,11 @@ HolderPermission authorize_holder(const Call& call) {
 }
 
 // A program of another release may misread the holder's files, and would report them as lost.
-void check_protocol_version(const Call& call) {
-  const auto header = call.request.headers.find(kProtocolVersionHeader);
-  const std::string version = header == call.request.headers.end() ? "" : header->second;
-  check_argument(version == std::to_string(kProtocolVersion),
-                 "coordinator={} has protocol_version={}, but the program at holder={} has {}; run the same release of "
-                 "coreset, coresetd and the Python package on both",
-                 call.context.node_name, kProtocolVersion, get_holder(call),
-                 version.empty() ? "an earlier one" : fmt::format("protocol_version={:.16}", escape_name(version)));
+void require_protocol_version(const Call& call) {
+  check_argument(call.parameters.contains(kProtocolVersionParameter),
+                 "coordinator={} has protocol_version={}, but the program at holder={} has an earlier one; run the "
+                 "same release of coreset, coresetd and the Python package on both",
+                 call.context.node_name, kProtocolVersion, get_holder(call));
 }
 
 void validate_command(const proto::Command& command) {
@@ -103,10 +100,12 @@ Json encode_version(const SiteState& site, std::uint64_t number, std::size_t pin
 HttpResponse handle_catalog_request(const Call& call) {
   const HolderPermission permission = authorize_holder(call);
   const auto request = parse_message<proto::CatalogRequest>(call.request.body);
-  const bool is_write = request.has_command() || request.is_waiting() || request.listing().is_accepted();
+  // Without a command, an acceptance decides only on the holder's own copies.
+  const bool is_write = request.has_command() || request.is_waiting() ||
+                        (request.listing().is_accepted() && !can_hold_site(call, call.get_dataset(), get_site(call)));
   if (is_write && permission == HolderPermission::kOwnCopies && !is_substitute_ingest(call, request))
     check_write_permission(call);
-  check_protocol_version(call);
+  require_protocol_version(call);
   // A drop needs no disk, and a recorded holder may have lost its site's region.
   if (!is_recorded_holder(call) && request.has_listing()) check_holder_region(call);
   validate_command(request.command());
@@ -119,7 +118,7 @@ HttpResponse handle_catalog_request(const Call& call) {
 
 HttpResponse handle_holder_import(const Call& call) {
   const HolderPermission permission = authorize_holder(call);
-  check_protocol_version(call);
+  require_protocol_version(call);
   if (!is_recorded_holder(call)) check_holder_region(call);
   const auto request = parse_message<proto::HolderImport>(call.request.body);
   for (const auto& held : request.partitions()) validate_name("partition", held.description().name());
