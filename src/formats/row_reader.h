@@ -56,8 +56,8 @@ struct ReaderOptions {
   bool suggests_options = true;
   // An ingest has accepted the file, perhaps by the rules of an earlier release, so it is not inspected again.
   bool is_ingested = false;
-  // Of such a file: its decimals are converted as an earlier release did, by way of long double.
-  bool rounds_decimals_twice = false;
+  // Of such a file: it is read as an earlier release did, with decimals by way of long double and bool8 as int8.
+  bool uses_earlier_conversions = false;
   // If not empty, it stands for the file's path where its extension and its KEY=VALUE directories matter.
   std::filesystem::path link_path;
   // CSV without a header: reordered columns keep their generated names. Set only if all files get the same options.

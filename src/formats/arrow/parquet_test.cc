@@ -1,4 +1,5 @@
 #include <arrow/api.h>
+#include <arrow/extension/bool8.h>
 #include <arrow/io/file.h>
 #include <arrow/ipc/writer.h>
 #include <arrow/json/from_string.h>
@@ -220,6 +221,21 @@ TEST_F(ParquetTest, AmbiguousColumnsAreRefusedByName) {
   EXPECT_THAT(read_file({.feature_columns = {"b"}}).values, ElementsAre(2));
   write_columns({{"a", arrow::int8(), "[1]"}, {"tag_ids", arrow::list(arrow::int8()), "[[2]]"}});
   EXPECT_THAT(get_refusal(), HasSubstr("column \"tag_ids\""));
+}
+
+TEST_F(ParquetTest, Bool8ThatAnEarlierReleaseRegisteredIsReadInPlaceAsInt8) {
+  const auto flags = arrow::ExtensionType::WrapArray(
+      arrow::extension::bool8(), arrow::json::ArrayFromJSONString(arrow::int8(), "[0, 1, 7]").ValueOrDie());
+  const auto table = arrow::Table::Make(arrow::schema({arrow::field("is_member", flags->type())}), {flags});
+  ASSERT_TRUE(parquet::arrow::WriteTable(*table, arrow::default_memory_pool(),
+                                         *arrow::io::FileOutputStream::Open(get_file_path()), 2,
+                                         parquet::default_writer_properties(),
+                                         parquet::ArrowWriterProperties::Builder().store_schema()->build())
+                  .ok());
+  EXPECT_THAT(read_file().values, ElementsAre(0, 1, 1));
+  const auto reader = open_row_reader(get_file_path(), {.is_ingested = true, .uses_earlier_conversions = true});
+  reader->select_rows(1, 2);
+  EXPECT_THAT(read_contents(*reader).values, ElementsAre(1, 7));
 }
 
 TEST_F(ParquetTest, IngestedFileIsNotJudgedAgain) {

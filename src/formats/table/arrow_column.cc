@@ -249,7 +249,7 @@ long double ArrowColumn::get_exact_number(std::size_t index) const {
     return is_bool8_ && number != 0 ? 1 : number;
   if (field_->format[0] == 'b') return get_bit(1, index) ? 1 : 0;
   const Decimal decimal = read_decimal(field_->format, get_buffer<std::uint8_t>(1), offset_ + index);
-  if (!rounds_decimals_twice_) return convert_decimal(decimal);
+  if (!uses_earlier_conversions_) return convert_decimal(decimal);
   return static_cast<double>(decimal.unscaled_value.convert_to<long double>() / std::pow(10.0L, decimal.scale));
 }
 
@@ -281,7 +281,7 @@ std::pair<ArrowColumn, std::size_t> ArrowColumn::get_list(std::size_t index) con
     first_index = get_offset(1, index, is_large);
     length = format[1] == 'v' ? get_offset(2, index, is_large) : get_offset(1, index + 1, is_large) - first_index;
   }
-  return {{*field_->children[0], *array_->children[0], first_index, rounds_decimals_twice_}, length};
+  return {{*field_->children[0], *array_->children[0], first_index, uses_earlier_conversions_}, length};
 }
 
 bool ArrowColumn::get_bit(std::size_t buffer_index, std::size_t index) const {
@@ -297,7 +297,7 @@ ArrowColumn ArrowColumn::get_dictionary_entry(std::size_t index) const {
   std::size_t entry_index = 0;
   static_cast<void>(
       visit_primitive_values([&](const auto* values) { entry_index = static_cast<std::size_t>(+values[index]); }));
-  return {*field_->dictionary, *array_->dictionary, entry_index, rounds_decimals_twice_};
+  return {*field_->dictionary, *array_->dictionary, entry_index, uses_earlier_conversions_};
 }
 
 std::string_view ArrowColumn::get_string(std::size_t index) const {

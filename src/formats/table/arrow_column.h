@@ -51,13 +51,13 @@ std::string find_arrow_id_format(const ArrowSchema& field);
 // A view of a valid array. Its methods apply to the types that the functions above accept.
 class ArrowColumn {
  public:
-  // Skips the first `offset` values of `array`. See ReaderOptions::rounds_decimals_twice.
-  ArrowColumn(const ArrowSchema& field, const ArrowArray& array, std::size_t offset, bool rounds_decimals_twice)
+  // Skips the first `offset` values of `array`. See ReaderOptions::uses_earlier_conversions.
+  ArrowColumn(const ArrowSchema& field, const ArrowArray& array, std::size_t offset, bool uses_earlier_conversions)
       : field_(&field),
         array_(&array),
         offset_(offset + static_cast<std::size_t>(array.offset)),
-        is_bool8_(field.format[0] == 'c' && is_arrow_bool8(field)),
-        rounds_decimals_twice_(rounds_decimals_twice) {}
+        is_bool8_(!uses_earlier_conversions && field.format[0] == 'c' && is_arrow_bool8(field)),
+        uses_earlier_conversions_(uses_earlier_conversions) {}
 
   [[nodiscard]] bool may_have_nulls() const { return array_->null_count != 0 || field_->dictionary != nullptr; }
   [[nodiscard]] bool is_null(std::size_t index) const;
@@ -88,7 +88,7 @@ class ArrowColumn {
   [[nodiscard]] std::pair<ArrowColumn, std::size_t> get_list(std::size_t index) const;
 
   [[nodiscard]] ArrowColumn get_struct_member(std::size_t member_index) const {
-    return {*field_->children[member_index], *array_->children[member_index], offset_, rounds_decimals_twice_};
+    return {*field_->children[member_index], *array_->children[member_index], offset_, uses_earlier_conversions_};
   }
 
  private:
@@ -122,7 +122,7 @@ class ArrowColumn {
   const ArrowArray* array_;
   std::size_t offset_;
   bool is_bool8_;
-  bool rounds_decimals_twice_;
+  bool uses_earlier_conversions_;
 };
 
 }  // namespace coreset

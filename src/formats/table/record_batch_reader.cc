@@ -203,6 +203,7 @@ void RecordBatchReader::check_vector_has_no_competitors() const {
 }
 
 bool RecordBatchReader::has_converted_features() const {
+  if (get_options().uses_earlier_conversions) return false;
   return is_tensor_permuted() || std::ranges::any_of(get_file_features(), [&](const Feature& feature) {
            const ArrowSchema& field = *schema_->children[feature.column_index];
            return is_arrow_bool8(field.n_children == 1 ? *field.children[0] : field);
@@ -224,7 +225,7 @@ bool RecordBatchReader::append_records(std::uint64_t row_index) {
 
 ArrowColumn RecordBatchReader::get_column(const Records& records, std::size_t field_index, std::size_t offset) const {
   return {*schema_->children[field_index], *records.array.children[child_indexes_[field_index]],
-          static_cast<std::size_t>(records.array.offset) + offset, get_options().rounds_decimals_twice};
+          static_cast<std::size_t>(records.array.offset) + offset, get_options().uses_earlier_conversions};
 }
 
 bool RecordBatchReader::decode_batch(RowBatch& batch) {

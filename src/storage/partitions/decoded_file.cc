@@ -12,6 +12,7 @@
 #include "base/task_context.h"
 #include "features/origin.h"
 #include "formats/object_store.h"
+#include "storage/partitions/partition_entry.h"
 
 namespace coreset {
 namespace {
@@ -19,7 +20,6 @@ namespace {
 constexpr std::size_t kOpenColumnsPerThread = 16;
 // Partitions, and files of each.
 constexpr std::size_t kConcurrentCheckCount = 6;
-constexpr std::string_view kRemedy = "restore the file, or ingest its rows again with --partition or --replace";
 
 std::ptrdiff_t find_row_group(const proto::SourceFile& file, std::uint64_t file_row) {
   return std::ranges::upper_bound(file.row_group_ends(), file_row) - file.row_group_ends().begin();
@@ -46,7 +46,7 @@ auto access_registered_file(FileSystem& file_system, const proto::SourceFile& fi
     return operation();
   } catch (const Error& error) {
     if (error.get_code() != ErrorCode::kNotFound) throw;
-    throw Error(ErrorCode::kDataLoss, "registered file {} is missing; {}", file.path(), kRemedy);
+    throw Error(ErrorCode::kDataLoss, "registered file {} is missing; {}", file.path(), kDamageRemedy);
   }
 }
 
@@ -84,7 +84,7 @@ std::unique_ptr<File> open_registered_file(FileSystem& file_system, const proto:
 
 void report_changed_file(const proto::SourceFile& file, std::string_view difference) {
   throw Error(ErrorCode::kDataLoss, "registered file {} has changed since ingest: {}; {}", file.path(), difference,
-              kRemedy);
+              kDamageRemedy);
 }
 
 ColumnMapping decode_column_mapping(const proto::ColumnMapping& column) {
@@ -118,7 +118,7 @@ DecodedFileReader::DecodedFileReader(const StoreContext& context, const proto::P
   check_argument(context.options.open_row_reader != nullptr, "cannot read {}: the store has no RowReaderFactory",
                  file.path());
   ReaderOptions options = decode_reader_options(layout.reader_options());
-  options.rounds_decimals_twice = !file.has_nearest_decimals();
+  options.uses_earlier_conversions = !file.has_nearest_decimals();
   options.link_path = file.link_path();
   try {
     reader_ = context.options.open_row_reader(file.path(), options);

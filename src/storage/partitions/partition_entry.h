@@ -16,6 +16,10 @@
 
 namespace coreset {
 
+// Ends the message for a missing, damaged or changed file. Any other options would remove intact rows.
+inline constexpr std::string_view kDamageRemedy =
+    "restore the file, or repeat the ingest of these rows with the --partition, --append and --key that it had, if any";
+
 inline constexpr std::size_t kMaxStoredDimension = std::size_t{1} << 20;
 // The size of every RowRun but a partition's last.
 inline constexpr std::uint32_t kRunRowCount = 1 << 20;
