@@ -38,6 +38,10 @@ void migrate_to_version_2(const SqlDialect& dialect, Transaction& transaction) {
 void keep_tables(const SqlDialect& /*dialect*/, Transaction& /*transaction*/) {}
 
 void migrate_to_version_7(const SqlDialect& /*dialect*/, Transaction& transaction) {
+  // The import of the earlier catalog compares the last epoch of the earlier release, and drops this table.
+  if (transaction.execute("SELECT epoch FROM lease").at(0).get_integer(0) > 0) {
+    transaction.execute("CREATE TABLE earlier_lease AS SELECT epoch FROM lease");
+  }
   LogTables::create_tables(transaction);
   OperationTable::create_table(transaction);
   BlobTables::migrate_to_version_7(transaction);

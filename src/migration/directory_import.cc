@@ -50,6 +50,31 @@ proto::ObjectHeader make_header(const Manifest& manifest, const ManifestPartitio
   return header;
 }
 
+// Returns false if the store has no index file left. A job rebuilds an index from its rows.
+bool try_remove_index(const DatasetDirectory& directory) {
+  FileSystem& file_system = directory.get_file_system();
+  for (const DatasetDirectory& other :
+       DatasetDirectory::list_datasets(file_system, directory.get_path().parent_path())) {
+    for (const std::string& name : file_system.list_directory(other.get_path())) {
+      if (!name.ends_with(kIndexExtension) && !name.ends_with(".sketch")) continue;
+      file_system.remove_file(other.get_path() / name);
+      return true;
+    }
+  }
+  return false;
+}
+
+// No drop can free a full disk before its import, so indexes make room for `write_file`.
+void write_with_eviction(const DatasetDirectory& directory, const std::function<void()>& write_file) {
+  while (true) {
+    try {
+      return write_file();
+    } catch (const Error& error) {
+      if (error.get_code() != ErrorCode::kResourceExhausted || !try_remove_index(directory)) throw;
+    }
+  }
+}
+
 // Writes the headers, but does not sync the directory.
 proto::HolderImport write_headers(const DatasetDirectory& directory, const Manifest& manifest, EarlierFiles files) {
   proto::HolderImport request;
@@ -76,7 +101,7 @@ proto::HolderImport write_headers(const DatasetDirectory& directory, const Manif
     added.set_follows_drop(partition.follows_drop());
     const bool is_headerless = files.headerless_object_ids.erase(partition.file_id()) > 0;
     if (partition.has_layout()) {
-      write_object_header(directory, header);
+      write_with_eviction(directory, [&] { write_object_header(directory, header); });
       added.set_object_id(partition.file_id());
     } else if (is_headerless) {
       request.add_collected_object_ids(partition.file_id());
@@ -119,7 +144,10 @@ void import_directory(const DatasetDirectory& directory, const std::string& hold
         live.set_is_current(held.removed_version() == 0 || held.removed_version() > request.acknowledged_version());
       }
     }
-    write_view(directory, view);
+    write_with_eviction(directory, [&] { write_view(directory, view); });
+    file_system.remove_file(directory.get_path() / kDowngradeGuardName);
+    file_system.create_file(directory.get_path() / kDowngradeGuardName);
+    directory.sync_entries();
     file_system.create_file(marker_path);
     spdlog::info("imported dataset={:?} of site={} with partition_count={}", view.dataset(), view.site(),
                  request.partitions_size());

@@ -58,7 +58,40 @@ TEST(DirectoryImportTest, JobsOfVersion1HaveNoHolderUntilItsImportListsTheirPart
   EXPECT_EQ(upgrade.describe_site("strings"), "+00000001:7 +00000002:5 @" + kSite);
   EXPECT_EQ(upgrade.describe_pin("exact-strings"), "+00000001:7 +00000002:5 @" + kSite);
   EXPECT_EQ(read_files(disk, "/store", ".rows"), row_files);
-  for (const char* name : {"manifest-", "pin", ".sketch"}) EXPECT_THAT(read_files(disk, "/store", name), IsEmpty());
+  for (const char* name : {"manifest-0", "pin", ".sketch"}) EXPECT_THAT(read_files(disk, "/store", name), IsEmpty());
+}
+
+// Each earlier release reads the manifest with the highest number, and refuses one that has no digest.
+TEST(DirectoryImportTest, ConvertedDirectoryKeepsAManifestThatEarlierReleasesRefuse) {
+  UpgradeFixture upgrade("upgrade-3");
+  upgrade.import_tables();
+  MemoryFileSystem disk = upgrade.load_disk(kSite);
+  const std::filesystem::path directory = locate_dataset(disk, "replicas");
+  for (int start_count = 0; start_count < 2; ++start_count) {
+    upgrade.start_holder(disk, kSite);
+    disk.simulate_crash();
+    EXPECT_EQ(read_files(disk, directory, "manifest-"), (FileContents{{directory / "manifest-99999999", ""}}));
+  }
+  EXPECT_EQ(upgrade.describe_site("replicas"), "10:20 11:30 9:12 @" + kSite);
+}
+
+TEST(DirectoryImportTest, FullDiskIsConvertedInTheSpaceOfItsIndexes) {
+  UpgradeFixture upgrade("upgrade-3");
+  upgrade.import_tables();
+  MemoryFileSystem disk = upgrade.load_disk(kSite);
+  const std::filesystem::path directory = locate_dataset(disk, "replicas");
+  const FileContents row_files = read_files(disk, directory, ".rows");
+  std::uint64_t size_bytes = 0;
+  for (const auto& [path, bytes] : read_files(disk, "/store")) size_bytes += bytes.size();
+  disk.set_capacity(size_bytes);
+  import_directory(DatasetDirectory::locate_dataset(disk, "/store", "replicas"), kSite,
+                   [&](const std::string& dataset, const std::string& site, const proto::HolderImport& request) {
+                     return commit_holder_import(*upgrade.leader, {dataset, site, kSite}, request,
+                                                 HolderPermission::kWholeSite);
+                   });
+  EXPECT_EQ(read_files(disk, directory, ".rows"), row_files);
+  upgrade.start_holder(disk, kSite);
+  EXPECT_EQ(upgrade.describe_site("replicas"), "10:20 11:30 9:12 @" + kSite);
 }
 
 // Release 0.1.0 wrote store-format-1 from files of 10 rows:

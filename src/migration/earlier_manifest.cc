@@ -51,7 +51,7 @@ class ManifestFile {
 
   [[noreturn]] void refuse_file(std::string_view reason) const {
     throw Error(ErrorCode::kDataLoss,
-                "cannot upgrade manifest {}: {}; restore its directory from a backup, or remove that directory and "
+                "cannot upgrade manifest {}: {}; restore its directory from a backup, or move that directory away and "
                 "repeat its ingests",
                 path_.string(), reason);
   }
@@ -133,6 +133,7 @@ EarlierFiles list_earlier_files(const DatasetDirectory& directory) {
   EarlierFiles files;
   std::set<std::uint64_t> header_ids;
   for (const std::string& name : directory.get_file_system().list_directory(directory.get_path())) {
+    if (name == kDowngradeGuardName) continue;
     std::string_view suffix = name;
     std::uint64_t number = 0;
     if (consume_number(suffix, "data-", number, 16)) {

@@ -15,9 +15,9 @@ namespace {
 
 using SiteKey = EarlierSites::key_type;
 
-constexpr std::array<std::string_view, 9> kTableNames = {
+constexpr std::array<std::string_view, 10> kTableNames = {
     "site_versions",       "site_dimensions",      "catalog_sites", "catalog_partitions", "catalog_identity",
-    "catalog_site_copies", "catalog_reservations", "restore_state", "verified_holders"};
+    "catalog_site_copies", "catalog_reservations", "restore_state", "verified_holders",   "earlier_lease"};
 
 [[noreturn]] void refuse_import(std::string_view reason, std::string_view remedy) {
   throw Error(ErrorCode::kDataLoss,

@@ -2,9 +2,13 @@
 
 #include <spdlog/spdlog.h>
 
+#include <utility>
+
 #include "base/error.h"
+#include "base/message.h"
 #include "job_store/job_table.h"
 #include "migration/catalog_conversion.h"
+#include "proto/catalog_log.pb.h"
 
 namespace coreset {
 namespace {
@@ -24,7 +28,7 @@ proto::CatalogEntry read_import_entry(Transaction& transaction, const TableNames
 Error make_other_log_error(std::string_view difference) {
   return {ErrorCode::kConflict,
           "cannot upgrade the job store: it has the catalog of an earlier release, but {}. Either use the job store of "
-          "that log, or stop all nodes, restore this job store's backup and empty the relays' directories, which "
+          "that log, or stop all nodes, restore this job store's backup and move the relays' directories away, which "
           "discards the log's commands",
           difference};
 }
@@ -43,8 +47,20 @@ void commit_import(const FencedDatabase& database, const TableNames& tables, Cat
   });
 }
 
+// A takeover's epoch is at least the database's time, so the log's first epoch exceeds that of every earlier backup.
+void check_lease_precedes_log(const FencedDatabase& database) {
+  for (const SqlRow& row :
+       database.run_query("SELECT epoch, value FROM earlier_lease, log_entries WHERE entry_index = 1")) {
+    const std::uint64_t log_epoch = parse_message<proto::LogEntry>(row.get_string(1)).epoch().epoch();
+    if (std::cmp_less(row.get_integer(0), log_epoch)) continue;
+    throw make_other_log_error(fmt::format("that release led again with epoch={} after the log began with epoch={}",
+                                           row.get_integer(0), log_epoch));
+  }
+}
+
 // The earlier release may have run again since the import, on a backup.
 void check_tables_imported(const FencedDatabase& database, const TableNames& tables, CatalogLeader& catalog) {
+  if (tables.contains("earlier_lease")) check_lease_precedes_log(database);
   EarlierSites sites;
   try {
     database.run_read_transaction([&](Transaction& transaction) { sites = read_earlier_sites(transaction, tables); },

@@ -93,7 +93,7 @@ def test_stored_versions_hold_the_ingested_rows_and_ids(cluster, expected, datas
 
 def test_copies_of_stored_objects_give_the_same_job_and_labels(cluster, expected, tmp_path):
     client, site = cluster.client, expected["site"]
-    wait_until(lambda: not list(cluster.config_path.parent.rglob("manifest-*")))
+    wait_until(lambda: not list(cluster.config_path.parent.rglob("manifest-0*")))
     job = client.wait_for_job(client.submit_job(2, dataset="strings", allow_empty_sites=True)["job_id"])
     assign_job_id = client.wait_for_job(client.assign_labels(job["job_id"])["job_id"])["job_id"]
     labels = read_labels(cluster, assign_job_id, site, tmp_path)
@@ -147,7 +147,7 @@ def test_job_waits_for_the_lost_disk_of_an_unlisted_version(fixture_directory, t
 @with_partitions
 def test_stored_replica_holds_the_rows_weights_and_positions(cluster, expected, tmp_path):
     client, (site, holder, _) = cluster.client, cluster.site_names
-    wait_until(lambda: not list(cluster.config_path.parent.rglob("manifest-*")))
+    wait_until(lambda: not list(cluster.config_path.parent.rglob("manifest-0*")))
     assert select_members(client.list_partitions("weighted"), expected["partitions"]) == expected["partitions"]
     run_command("cluster", "link", directory=cluster.config_path.parent, node=site, state="cut")
     rows = np.array(expected["weighted_rows"])

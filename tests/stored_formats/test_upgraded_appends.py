@@ -31,7 +31,7 @@ def test_append_in_another_row_order_counts_once(directory):
 def test_rows_are_adopted_after_a_first_upgrade_with_the_wrong_job_store(directory):
     (directory / "jobs.sqlite").unlink()
     with coreset.LocalCluster(directory, **CLUSTER_OPTIONS):
-        wait_until(lambda: not list(directory.rglob("manifest-*")))
+        wait_until(lambda: not list(directory.rglob("manifest-0*")))
     # The remedy that "cannot upgrade the job store" names.
     for path in directory.glob("jobs.sqlite*"):
         path.unlink()

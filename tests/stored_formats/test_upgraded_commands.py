@@ -57,7 +57,7 @@ def find_job(client, key):
 
 
 def check_upgraded_cluster(client, directory):
-    wait_until(lambda: not list(directory.rglob("manifest-*")))
+    wait_until(lambda: not list(directory.rglob("manifest-0*")))
     for dataset, listing in json.loads((FIXTURE_DIRECTORY / "partitions.json").read_text()).items():
         sites = client.list_partitions(dataset)
         for site in sites:

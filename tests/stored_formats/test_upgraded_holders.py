@@ -10,6 +10,8 @@ purged    likewise, with 2=21 and --purge
 """
 
 import shutil
+import sqlite3
+from contextlib import closing
 from pathlib import Path
 
 import pyarrow.parquet as pq
@@ -65,7 +67,7 @@ def test_keyed_copy_of_a_directory_omits_no_day_whose_missing_file_was_accepted(
 def test_backups_that_precede_an_earlier_releases_replacement_return_no_partition(directory):
     def check_replacements():
         with coreset.LocalCluster(directory, **CLUSTER_OPTIONS) as cluster:
-            wait_until(lambda: not list(directory.rglob("manifest-*")))
+            wait_until(lambda: not list(directory.rglob("manifest-0*")))
             for dataset, row_count in {"replaced": 20, "purged": 21}.items():
                 assert list_row_counts(cluster.client, dataset) == {"3": 30}
                 assert count_job_rows(cluster.client, submit_job(cluster.client, dataset)) == 30
@@ -81,3 +83,25 @@ def test_backups_that_precede_an_earlier_releases_replacement_return_no_partitio
     assert list_files_with_rows(directory, 20)
     assert list_files_with_rows(directory, 21)
     check_replacements()
+
+
+def test_second_upgrade_refuses_the_first_ones_log_once_the_earlier_release_has_led_again(directory):
+    with coreset.LocalCluster(directory, **CLUSTER_OPTIONS) as cluster:
+        coreset.drop_partitions("3", site=SITE, dataset="replaced", config_path=cluster.config_path)
+    with closing(sqlite3.connect(directory / "jobs.sqlite")) as database:
+        (last_epoch,) = database.execute("SELECT epoch FROM lease").fetchone()
+    for path in directory.glob("jobs.sqlite*"):
+        path.unlink()
+    shutil.copy(FIXTURE_DIRECTORY / "cluster/jobs.sqlite", directory)
+    # The earlier release takes the lease with the current time as its epoch.
+    with closing(sqlite3.connect(directory / "jobs.sqlite")) as database, database:
+        database.execute("UPDATE lease SET epoch = ?", (last_epoch + 1,))
+    with coreset.LocalCluster(directory, **CLUSTER_OPTIONS) as cluster:
+        client = coreset.Client.from_config(cluster.config_path, retry_seconds=0)
+
+        def is_refused():
+            with pytest.raises(coreset.UnavailableError) as failure:
+                client.list_jobs()
+            return "that release led again" in str(failure.value)
+
+        wait_until(is_refused)

@@ -9,7 +9,6 @@ The causes come from reading the code.
 |---|---|---|
 | A purge omits lost jobs, and labels that the log lacks | It covers only the jobs that it knows as live | `test_unknown_job_erasure.py` |
 | Upgraded rows count twice in another order | Imported partitions have no `row_set_hash` | `test_upgraded_appends.py` |
-| A second upgrade beside the old log, or a way back that misses a site, deletes rows | The import compares only versions; conversion leaves nothing that the earlier release refuses | None: the earlier release must run |
 
 ## Found by an independent test of the clients
 
@@ -18,7 +17,6 @@ The causes come from reading the code.
 | The largest segment's ID moves unlisted | The check of a cluster counts the omitted date | `test_advancing_columns.py` |
 | Equal rows get two centers; `--allow-precision-loss` is ignored | Only some partitions get an origin | `test_float32_limits.py` |
 | A column near 1e-50 is constant | It underflows before it is scaled | The same |
-| Jobs fail on `arrow.bool8` files that an earlier release registered | The column is now read differently | None: no fixture registers a file |
 
 ## Found by independent tests of nightly use, erasure and limits, and by a code review
 

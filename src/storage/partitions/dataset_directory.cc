@@ -17,6 +17,7 @@ constexpr std::array kObjectExtensions{kHeaderExtension, kRowExtension,      kId
 
 // Whether a release before the catalog log may have written the file, or its import has.
 bool is_earlier_name(std::string_view name) {
+  if (name == kDowngradeGuardName) return false;
   std::uint64_t number = 0;
   if (consume_number(name, kDataPrefix, number, 16)) return name == ".collected" || name.ends_with(".sketch");
   if (consume_number(name, "manifest-", number)) return name.empty();

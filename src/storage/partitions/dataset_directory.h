@@ -25,6 +25,9 @@ inline constexpr std::string_view kTemporaryExtension = ".temporary";
 
 inline constexpr std::string_view kViewFileName = "view";
 inline constexpr std::string_view kTemporaryViewFileName = "view.temporary";
+// An empty file in a converted directory. A release before the catalog log reads it as its newest manifest, and refuses
+// the directory. Without any manifest, it would delete the rows as garbage.
+inline constexpr std::string_view kDowngradeGuardName = "manifest-99999999";
 
 struct DatasetListing {
   // The paths of each object's files, by its ID.
