@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 from fleet import Fleet, make_rows
 
+from harness.product import CommandError
 from polling import wait_until
 
 
@@ -184,3 +185,14 @@ def test_adding_a_backup_to_a_directory_keeps_the_last_copy_of_another_site(flee
         # GNU coreutils 9.2 to 9.4 exit with 1 if they skip a file.
         subprocess.run(["cp", "-an", f"{tmp_path}/backup/.", fleet.get_disk(A)], check=False)
     assert fleet.count_job_rows() == 150
+
+
+def test_wait_for_copies_covers_every_dataset_unless_one_is_named(fleet):
+    # The region has three nodes.
+    for dataset, copy_count in (("default", 1), ("other", 4)):
+        fleet.ingest_rows(A, make_rows(100), dataset=dataset)
+        fleet.run_command("dataset", "set", dataset=dataset, copy_count=copy_count)
+    fleet.run_command("dataset", "show", dataset="default", wait_seconds=100)
+    with pytest.raises(CommandError, match="missing_copy_count="):
+        fleet.run_command("dataset", "show", wait_seconds=0)
+    assert [copies["dataset"] for copies in fleet.run_json("dataset", "show")["datasets"]] == ["default", "other"]

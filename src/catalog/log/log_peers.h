@@ -37,6 +37,7 @@ inline bool is_other_cluster(const proto::LogReply& reply, std::uint64_t cluster
 }
 
 inline constexpr std::string_view kOtherClusterMessage =
-    "it has the catalog log of another cluster; if that cluster is gone, empty the relay's directory and restart it";
+    "it has the catalog log of another cluster; if that cluster is gone, move the relay's directory away and restart "
+    "it";
 
 }  // namespace coreset

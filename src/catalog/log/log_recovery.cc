@@ -216,7 +216,7 @@ class Recovery {
     if (survey.is_ambiguous) {
       return {ErrorCode::kConflict,
               "cannot recover the catalog log: the job store has none, and the logs of relay={} and of relays {} "
-              "belong to different clusters; empty the directories of the other cluster's relays, and restart them",
+              "belong to different clusters; move away the directories of the other cluster's relays, and restart them",
               survey.best_node.value_or(""), fmt::join(std::views::keys(problems), ", ")};
     }
     if (!survey.missing_relays.empty()) {

@@ -97,12 +97,14 @@ std::set<std::string> fetch_dataset_names(ApiClient& client) {
 void list_partitions(const CatalogCommandOptions& options) {
   ApiClient client = options.client.create_client();
   Json datasets = Json::array();
+  bool is_site_listed = false;
   for (const std::string& name : options.dataset.empty() ? fetch_dataset_names(client) : std::set{options.dataset}) {
     const std::string target = "/v1/datasets/" + encode_url_component(name);
     Json listing = client.send_request("GET", target + "/partitions");
     for (const char* member : {"sites", "pending_purges"}) {
       std::erase_if(listing.at(member).get_ref<Json::array_t&>(),
                     [&](const Json& entry) { return !options.site.empty() && entry.at("site") != options.site; });
+      is_site_listed |= !listing.at(member).empty();
     }
     listing["dataset"] = name;
     datasets.push_back(listing);
@@ -115,6 +117,10 @@ void list_partitions(const CatalogCommandOptions& options) {
     for (const Json& site : listing.value("pending_caches", Json::array())) {
       fmt::print("site {} may still have a plan from purged rows in memory\n", site.get<std::string>());
     }
+  }
+  // The empty listing of a misspelled name would pass for that of a site whose rows all have holders.
+  if (!options.site.empty() && !is_site_listed) {
+    std::ignore = load_cluster_config(options.client.config_path).get_node(NodeRole::kSite, options.site);
   }
   if (options.client.is_json) fmt::print("{}\n", format_json({{"datasets", datasets}}, 2));
 }

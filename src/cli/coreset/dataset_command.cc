@@ -17,9 +17,13 @@ namespace {
 constexpr std::size_t kMaxPrintedSiteCount = 20;
 constexpr Milliseconds kPollInterval{500};
 
+std::string make_dataset_target(const std::string& dataset) { return "/v1/datasets/" + encode_url_component(dataset); }
+
 struct DatasetOptions {
   ClientOptions client;
   std::string dataset{kDefaultDataset};
+  // For `show`, whose exit code permits replacing the next disk.
+  bool covers_all_datasets = false;
   std::optional<std::uint32_t> copy_count;
   std::optional<double> copy_mib_per_second;
   std::optional<std::uint32_t> dead_node_seconds;
@@ -27,8 +31,20 @@ struct DatasetOptions {
   bool should_delete_jobs = false;
   std::string key;
 
-  [[nodiscard]] std::string get_target() const { return "/v1/datasets/" + encode_url_component(dataset); }
+  [[nodiscard]] std::string get_target() const { return make_dataset_target(dataset); }
 };
+
+// Returns the copies of one dataset, or those of each in "datasets", with the total of missing_copy_count.
+Json fetch_copies(const DatasetOptions& options, ApiClient& client) {
+  if (!options.covers_all_datasets) return client.send_request("GET", options.get_target() + "/copies");
+  Json datasets = Json::array();
+  std::uint64_t missing_count = 0;
+  for (const Json listing = client.send_request("GET", "/v1/datasets"); const Json& name : listing.at("datasets")) {
+    datasets.push_back(client.send_request("GET", make_dataset_target(name) + "/copies"));
+    missing_count += datasets.back().at("missing_copy_count").get<std::uint64_t>();
+  }
+  return {{"datasets", datasets}, {"missing_copy_count", missing_count}};
+}
 
 void print_copies(const Json& copies) {
   fmt::print("dataset {}: ", copies.at("dataset").get<std::string>());
@@ -52,12 +68,12 @@ void report_copies(const DatasetOptions& options, ApiClient& client, Json copies
   const Milliseconds deadline = runtime.get_monotonic_time() + std::chrono::seconds(options.wait_seconds.value_or(0));
   while (copies.at("missing_copy_count") != 0 && runtime.get_monotonic_time() < deadline) {
     runtime.sleep_for(kPollInterval, {});
-    copies = client.send_request("GET", options.get_target() + "/copies");
+    copies = fetch_copies(options, client);
   }
   if (options.client.is_json) {
     fmt::print("{}\n", format_json(copies, 2));
   } else {
-    print_copies(copies);
+    for (const Json& dataset : copies.value("datasets", Json::array({copies}))) print_copies(dataset);
   }
   if (!options.wait_seconds || copies.at("missing_copy_count") == 0) return;
   throw Error(ErrorCode::kDeadlineExceeded, "missing_copy_count={} after wait_seconds={}; the repair continues",
@@ -66,7 +82,7 @@ void report_copies(const DatasetOptions& options, ApiClient& client, Json copies
 
 void show_dataset(const DatasetOptions& options) {
   ApiClient client = options.client.create_client();
-  report_copies(options, client, client.send_request("GET", options.get_target() + "/copies"));
+  report_copies(options, client, fetch_copies(options, client));
 }
 
 void set_dataset(const DatasetOptions& options) {
@@ -111,6 +127,8 @@ const CommandRegistration kDataset("dataset", [](CLI::App& command) {
   command.description("Show or set a dataset's copies, or delete it")->require_subcommand(1);
   const auto options = std::make_shared<DatasetOptions>();
   CLI::App& show = add_action(command, "show", "Show the settings and the missing copies", options, show_dataset);
+  show.get_option("--dataset")->description("Name of the dataset (default: all)")->default_str("");
+  show.parse_complete_callback([options, &show] { options->covers_all_datasets = show.count("--dataset") == 0; });
   CLI::App& set = add_action(command, "set", "Change the given settings, and keep the others", options, set_dataset);
   CLI::App& settings = *set.add_option_group("Settings")->require_option(1, 0);
   settings.add_option("--copy-count", options->copy_count,

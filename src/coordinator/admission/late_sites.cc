@@ -204,7 +204,8 @@ class LatenessRules {
     // The one partition of an unlisted version stands for several, so no bound can be applied to it.
     if (const PartitionState* first = state->partitions.empty() ? nullptr : &state->partitions.front();
         first != nullptr && first->is_current() && first->description.digest() == state->unlisted_version.digest()) {
-      return "has not listed its partitions since the upgrade; start it on its disk, or ingest its rows with --replace";
+      return "has not listed its partitions since the upgrade; start it on its disk, or ingest all its rows with "
+             "--replace";
     }
     const Site& site = *own_sites_.at(site_name);
     if (is_waived(*state) || (!has_bounds() && site.current_names.empty())) return {};

@@ -6,6 +6,7 @@
 #include "base/error.h"
 #include "base/parallel.h"
 #include "features/origin.h"
+#include "storage/partitions/partition_entry.h"
 #include "storage/partitions/value_file.h"
 
 namespace coreset {
@@ -146,9 +147,7 @@ std::unique_ptr<File> RowTable::open_row_file(std::size_t extent_index) const {
     return context_.get_file_system().open_file(context_.directory.get_data_path(entry_.file_id(), kRowExtension));
   } catch (const Error& error) {
     if (error.get_code() != ErrorCode::kNotFound) throw;
-    throw Error(ErrorCode::kDataLoss,
-                "{} is missing; restore it, or ingest its rows again with --partition or --replace",
-                describe_extent(extent_index));
+    throw Error(ErrorCode::kDataLoss, "{} is missing; {}", describe_extent(extent_index), kDamageRemedy);
   }
 }
 

@@ -20,7 +20,6 @@
 namespace coreset {
 namespace {
 
-constexpr std::string_view kRemedy = "restore the file, or ingest its rows again with --partition or --replace";
 // The rows or blocks that one task checksums.
 constexpr std::size_t kChecksumTaskSize = 1024;
 
@@ -68,7 +67,7 @@ void StoredPartition::report_changed_rows(std::uint64_t first_row, std::size_t r
     row += range.row_count;
   }
   throw Error(ErrorCode::kDataLoss, "partition={} has changed since ingest: the checksum differs in {:.2000}; {}",
-              entry_.name(), fmt::to_string(fmt::join(locations, " or ")), kRemedy);
+              entry_.name(), fmt::to_string(fmt::join(locations, " or ")), kDamageRemedy);
 }
 
 void StoredPartition::check_files() const {
@@ -93,7 +92,7 @@ void StoredPartition::check_row_file(std::size_t extent_index) const {
   if (size_bytes < expected_size_bytes || header != expected_header) {
     throw Error(ErrorCode::kDataLoss, "{} has size_bytes={} and format={:?}, expected {} and {:?}; {}",
                 table_.describe_extent(extent_index), size_bytes, header, expected_size_bytes, expected_header,
-                kRemedy);
+                kDamageRemedy);
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include "base/error.h"
 #include "base/hash.h"
+#include "storage/partitions/partition_entry.h"
 
 namespace coreset {
 namespace {
@@ -38,7 +39,7 @@ std::string ValueFileReader::read_bytes(std::uint64_t offset, std::uint64_t size
     return std::move(read_section_ranges(*file_system_.open_file(path_), path_, {&range, 1}).front());
   } catch (const Error& error) {
     if (error.get_code() != ErrorCode::kNotFound && error.get_code() != ErrorCode::kDataLoss) throw;
-    throw Error(ErrorCode::kDataLoss, "{}; restore the file, or ingest its partition again", error.what());
+    throw Error(ErrorCode::kDataLoss, "{}; {}", error.what(), kDamageRemedy);
   }
 }
 

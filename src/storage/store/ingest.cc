@@ -113,6 +113,7 @@ class Ingest {
 
   IngestReport run_steps() {
     const std::uint64_t column_name_checksum = compute_column_name_checksum(dataset_.get_reply().schema());
+    choose_skipped_partitions();
     stage_partitions();
     describe_inputs();
     check_directories();
@@ -151,19 +152,22 @@ class Ingest {
     });
   }
 
-  // With should_replace, which is a remedy for damage, the files in the store are read. Registered ones have no repair.
   [[nodiscard]] bool can_skip(const PartitionTask& task) const {
-    if (!options_.skips_unchanged_files || task.stored == nullptr || is_reported_damaged(*task.stored) ||
-        !has_unchanged_inputs(context_, task.stored->entry(), *task.input, options_)) {
-      return false;
+    return options_.skips_unchanged_files && task.stored != nullptr && !is_reported_damaged(*task.stored) &&
+           has_unchanged_inputs(context_, task.stored->entry(), *task.input, options_) &&
+           completes_without_data_loss(
+               [&] { Snapshot(context_, {}, task.stored->schema(), {&task.stored->entry()}).check_files(); });
+  }
+
+  // A repetition, which skips every partition, is the remedy for damage, so it reads the files in the store. So does a
+  // replacement. Registered files have no repair.
+  void choose_skipped_partitions() {
+    for (PartitionTask& task : tasks_) task.is_skipped = can_skip(task);
+    if (options_.table || !(options_.should_replace || std::ranges::all_of(tasks_, &PartitionTask::is_skipped))) return;
+    for (PartitionTask& task : tasks_) {
+      if (!task.is_skipped || !has_data_files(task.stored->entry().layout())) continue;
+      task.is_skipped = completes_without_data_loss([&] { verify_object(context_, *task.stored); });
     }
-    return completes_without_data_loss([&] {
-      if (options_.should_replace && !options_.table && has_data_files(task.stored->entry().layout())) {
-        verify_object(context_, *task.stored);
-      } else {
-        Snapshot(context_, {}, task.stored->schema(), {&task.stored->entry()}).check_files();
-      }
-    });
   }
 
   void stage_partitions() {
@@ -171,7 +175,6 @@ class Ingest {
     bool keeps_rows = std::ranges::any_of(std::views::values(kept_), has_rows);
     std::vector<std::uint64_t> object_ids;
     for (PartitionTask& task : tasks_) {
-      task.is_skipped = can_skip(task);
       keeps_rows |= task.is_skipped && has_rows(task.stored);
       if (task.is_skipped) verified_object_ids_.insert(task.stored->entry().file_id());
       unsent_object_ids_.insert(object_ids.emplace_back(context_.runtime.generate_identifier()));
