@@ -46,14 +46,16 @@ bool try_append_entry(std::string value, std::int64_t hash, EntryChain& chain) {
   return false;
 }
 
+// `entry` is that at `index`, and must outlive the result.
+SqlParameters make_row(const EntryChain& chain, std::uint64_t index, std::string_view entry) {
+  return {encode_integer(index), encode_integer(chain.get_position(index).hash()), SqlBytes{entry}};
+}
+
 void insert_entries(Transaction& transaction, const EntryChain& chain, std::uint64_t previous_index) {
   for (std::uint64_t index = previous_index; index < chain.get_entry_count();) {
     const SerializedEntries entries = chain.list_entries(index, kMaxLogBatchBytes);
     std::vector<SqlParameters> rows;
-    for (const std::string& entry : entries) {
-      ++index;
-      rows.push_back({encode_integer(index), encode_integer(chain.get_position(index).hash()), SqlBytes{entry}});
-    }
+    for (const std::string& entry : entries) rows.push_back(make_row(chain, ++index, entry));
     transaction.insert_rows("log_entries", rows);
   }
 }
@@ -180,15 +182,17 @@ void LogTables::store_state(const ReplicaState& state, std::uint64_t kept_count)
   last_position_ = chain.get_last_position();
 }
 
-void LogTables::compact_entries(const ReplicaState& state, std::span<const std::uint64_t> indexes) {
-  const auto update_entries = [&](Transaction& transaction) {
-    for (const std::uint64_t index : indexes) {
-      transaction.execute_deferred("UPDATE log_entries SET value = $1 WHERE entry_index = $2 AND hash = $3",
-                                   {SqlBytes{state.chain.get_entry(index)}, encode_integer(index),
-                                    encode_integer(state.chain.get_position(index).hash())});
-    }
+bool LogTables::compact_entries(const ReplicaState& state, std::span<const std::uint64_t> indexes) {
+  const auto replace_rows = [&](Transaction& transaction) {
+    if (!has_entry(transaction, last_position_)) throw make_lost_entry_error(last_position_.index());
+    // SQLite merges its pages after a deletion, but not after an update.
+    for (const std::uint64_t index : indexes)
+      transaction.execute_deferred("DELETE FROM log_entries WHERE entry_index = $1", {encode_integer(index)});
+    for (const std::uint64_t index : indexes)
+      transaction.insert_rows("log_entries", {make_row(state.chain, index, state.chain.get_entry(index))});
   };
-  FencedDatabase(database_, epoch_).run_write_transaction(update_entries, Access::kBulkWrite);
+  FencedDatabase(database_, epoch_).run_write_transaction(replace_rows, Access::kBulkWrite);
+  return true;
 }
 
 void LogTables::check_ownership() {

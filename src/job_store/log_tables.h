@@ -27,7 +27,7 @@ class LogTables final : public LogStorage {
   // A state that was stored at another host, path, server, database or schema has no replica ID.
   [[nodiscard]] ReplicaState load_state() override;
   void store_state(const ReplicaState& state, std::uint64_t kept_count) override;
-  void compact_entries(const ReplicaState& state, std::span<const std::uint64_t> indexes) override;
+  bool compact_entries(const ReplicaState& state, std::span<const std::uint64_t> indexes) override;
   void check_ownership() override;
   [[nodiscard]] std::string describe_server() override { return database_.describe_server(); }
 

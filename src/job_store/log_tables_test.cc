@@ -46,6 +46,25 @@ TEST_P(LogTablesTest, CompactionDeletesAnAttachmentAndKeepsEveryPosition) {
   EXPECT_EQ(loaded.chain.get_payload(index)->attachments.at(0), nullptr);
 }
 
+TEST_P(LogTablesTest, CompactionFreesTheSpaceOfAttachments) {
+  const bool is_sqlite = GetParam() == "sqlite";
+  const auto measure_size = [&] {
+    // PostgreSQL frees the pages of deleted rows later.
+    const std::string query = is_sqlite ? "PRAGMA page_count" : "SELECT SUM(LENGTH(value)) FROM log_entries";
+    return FencedDatabase(*database, store->get_epoch()).run_query(query).at(0).get_integer(0);
+  };
+  const std::int64_t first_size = measure_size();
+  const std::uint64_t kept_count = state.chain.get_entry_count();
+  for (int count = 0; count < 200; ++count) append_removable_attachment(std::string(16'000, 'x'), state.chain);
+  LogTables tables = open_tables();
+  tables.store_state(state, kept_count);
+  const std::int64_t added_size = measure_size() - first_size;
+
+  tables.compact_entries(state, state.chain.remove_attachments(state.chain.get_entry_count()));
+
+  EXPECT_LT(measure_size() - first_size, added_size / 5);
+}
+
 TEST_P(LogTablesTest, ChangedAttachmentIsDamage) {
   const std::uint64_t index = append_removable_attachment("attachment", state.chain);
   open_tables().store_state(state, index - 1);

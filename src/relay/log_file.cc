@@ -16,6 +16,8 @@ constexpr std::array<char, 12> kMagic = {'c', 'o', 'r', 'e', 's', 'e', 't', ' ',
 constexpr std::uint32_t kFormatVersion = 3;
 // Allocated beyond the file's end, so that a full disk still takes the thousands of drops and deletions that free it.
 constexpr std::uint64_t kReserveSizeBytes = 1 << 20;
+// What one call of compact_entries copies, and so adds to one commit.
+constexpr std::uint64_t kCompactionStepBytes = 4 << 20;
 
 struct FileHeader {
   std::array<char, 12> magic = kMagic;
@@ -102,6 +104,7 @@ ReplicaState LogFile::load_state() {
   // The directory may have been removed or replaced since the last load.
   lock_directory();
   file_.reset();
+  rewrite_.reset();
   ReplicaState state;
   if (!std::ranges::contains(file_system_.list_directory(directory_), kFileName)) return state;
   file_ = file_system_.create_file(path_);
@@ -165,21 +168,23 @@ LogFile::End LogFile::write_record(File& file, End end, const ReplicaState& stat
 
 void LogFile::store_state(const ReplicaState& state, std::uint64_t kept_count) {
   if (kept_count == 0 || needs_rewrite_) {
-    rewrite_file(state);
+    start_rewrite();
+    continue_rewrite(state, UINT64_MAX);
   } else {
+    if (rewrite_ && kept_count < rewrite_->entry_count) cancel_rewrite();
     append_record(state, kept_count);
   }
   // The file may have been removed during the write.
   check_ownership();
 }
 
-void LogFile::compact_entries(const ReplicaState& state, std::span<const std::uint64_t> /*indexes*/) {
-  if (2 * end_.size_bytes < 3 * state.chain.get_size_bytes()) return;
+bool LogFile::compact_entries(const ReplicaState& state, std::span<const std::uint64_t> /*indexes*/) {
+  if (!rewrite_ && 2 * end_.size_bytes < 3 * state.chain.get_size_bytes()) return true;
   try {
-    rewrite_file(state);
+    if (!rewrite_) start_rewrite();
+    return continue_rewrite(state, kCompactionStepBytes);
   } catch (const Error&) {
-    // It may have filled the disk.
-    file_system_.remove_file(get_pending_path());
+    cancel_rewrite();
     throw;
   }
 }
@@ -195,33 +200,50 @@ void LogFile::append_record(const ReplicaState& state, std::uint64_t kept_count)
   } catch (const Error& error) {
     needs_rewrite_ = error.get_code() == ErrorCode::kUnavailable;
     status_ = file_->get_status();
+    // It may have filled the disk.
+    if (rewrite_) cancel_rewrite();
     throw;
   }
   finish_write();
 }
 
-void LogFile::rewrite_file(const ReplicaState& state) {
-  const std::filesystem::path pending_path = get_pending_path();
+void LogFile::start_rewrite() {
   if (!file_system_.has_directory(directory_)) lock_directory();
-  file_system_.remove_file(pending_path);
-  std::unique_ptr<File> file = file_system_.create_file(pending_path);
-  End end{.size_bytes = sizeof(FileHeader)};
-  std::uint64_t entry_count = 0;
+  cancel_rewrite();
+  rewrite_ = {.file = file_system_.create_file(get_pending_path()), .end = {.size_bytes = sizeof(FileHeader)}};
+}
+
+void LogFile::cancel_rewrite() {
+  rewrite_.reset();
+  file_system_.remove_file(get_pending_path());
+}
+
+bool LogFile::continue_rewrite(const ReplicaState& state, std::uint64_t max_size_bytes) {
+  // After an error, the pending file is not continued.
+  Rewrite rewrite = std::exchange(rewrite_, std::nullopt).value();
+  const std::uint64_t start_size_bytes = rewrite.end.size_bytes;
+  const auto has_all_entries = [&] { return rewrite.entry_count == state.chain.get_entry_count(); };
+  // The last record has the current ID and promise, even if it has no entries.
   do {
-    SerializedEntries entries = state.chain.list_entries(entry_count, kMaxLogBatchBytes);
-    const std::uint64_t kept_count = std::exchange(entry_count, entry_count + entries.size());
-    end = write_record(*file, end, state, kept_count, std::move(entries));
-  } while (entry_count < state.chain.get_entry_count());
-  write_file_header(*file, end.size_bytes);
-  file->sync_contents();
-  file_system_.rename_file(pending_path, path_);
-  file_ = std::move(file);
-  end_ = end;
+    SerializedEntries entries = state.chain.list_entries(rewrite.entry_count, kMaxLogBatchBytes);
+    const std::uint64_t kept_count = std::exchange(rewrite.entry_count, rewrite.entry_count + entries.size());
+    rewrite.end = write_record(*rewrite.file, rewrite.end, state, kept_count, std::move(entries));
+  } while (!has_all_entries() && rewrite.end.size_bytes - start_size_bytes < max_size_bytes);
+  write_file_header(*rewrite.file, rewrite.end.size_bytes);
+  rewrite.file->sync_contents();
+  if (!has_all_entries()) {
+    rewrite_ = std::move(rewrite);
+    return false;
+  }
+  file_system_.rename_file(get_pending_path(), path_);
+  file_ = std::move(rewrite.file);
+  end_ = rewrite.end;
   // Until the name is durable, a record must not be appended to this file.
   needs_rewrite_ = true;
   finish_write();
   file_system_.sync_directory(directory_);
   needs_rewrite_ = false;
+  return true;
 }
 
 }  // namespace coreset

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <memory>
+#include <optional>
 
 #include "catalog/log/log_storage.h"
 #include "storage/file_system/file_system.h"
@@ -24,8 +25,8 @@ class LogFile final : public LogStorage {
   // Throws kConflict for the format of a later release. A read error counts as damage.
   [[nodiscard]] ReplicaState load_state() override;
   void store_state(const ReplicaState& state, std::uint64_t kept_count) override;
-  // Rewrites the file once a third of it is unused.
-  void compact_entries(const ReplicaState& state, std::span<const std::uint64_t> indexes) override;
+  // Rewrites the file once a third of it is unused. Each call copies a part, so that commits continue meanwhile.
+  bool compact_entries(const ReplicaState& state, std::span<const std::uint64_t> indexes) override;
   void check_ownership() override;
 
  private:
@@ -33,6 +34,13 @@ class LogFile final : public LogStorage {
   struct End {
     std::uint64_t size_bytes = 0;
     std::uint64_t checksum = 0;
+  };
+
+  // The pending file, which has the first `entry_count` entries of the state.
+  struct Rewrite {
+    std::unique_ptr<File> file;
+    End end;
+    std::uint64_t entry_count = 0;
   };
 
   // Applies the valid records to `state`, and returns their end.
@@ -44,7 +52,10 @@ class LogFile final : public LogStorage {
   // Ends an access that has made the records up to end_ durable.
   void finish_write();
   void append_record(const ReplicaState& state, std::uint64_t kept_count);
-  void rewrite_file(const ReplicaState& state);
+  void start_rewrite();
+  // Copies about `max_size_bytes`. Returns true if those were the last, and the pending file has replaced file_.
+  bool continue_rewrite(const ReplicaState& state, std::uint64_t max_size_bytes);
+  void cancel_rewrite();
 
   FileSystem& file_system_;
   std::filesystem::path directory_;
@@ -54,6 +65,7 @@ class LogFile final : public LogStorage {
   // Of file_, after the last access. Any other status at path_ is another program's change.
   FileStatus status_;
   End end_;
+  std::optional<Rewrite> rewrite_;
   // After an I/O error, the blocks may stay unwritable, and the cached pages may differ from them.
   bool needs_rewrite_ = false;
 };

@@ -122,6 +122,30 @@ TEST_F(LogFileTest, FailureAtAnyOperationOfACompactionKeepsEveryEntry) {
   }
 }
 
+TEST_F(LogFileTest, CompactionInStepsKeepsTheWritesBetweenThem) {
+  constexpr std::size_t kMebibyte = 1 << 20;
+  // The writes follow the entries that the first step has copied, or replace some of them.
+  for (const std::uint64_t kept_count : {13, 5}) {
+    LogFile file(disk, kDirectory);
+    state = make_replica_state();
+    const std::uint64_t index = append_removable_attachment(std::string(8 * kMebibyte, 'x'), state.chain);
+    while (state.chain.get_entry_count() < 13)
+      state.chain.append_entry(make_payload_entry(std::string(kMebibyte, 'y')));
+    file.store_state(state, 0);
+    const std::vector<std::uint64_t> indexes = state.chain.remove_attachments(index + 1);
+
+    ASSERT_FALSE(file.compact_entries(state, indexes));
+    state.chain.truncate_entries(kept_count);
+    state.chain.append_entry(make_payload_entry("later"));
+    ++state.promised_epoch;
+    file.store_state(state, kept_count);
+    while (!file.compact_entries(state, indexes)) continue;
+
+    EXPECT_EQ(describe_state(file.load_state()), describe_state(state));
+    EXPECT_LT(read_whole_file(disk, kPath).size(), state.chain.get_size_bytes() + 1000);
+  }
+}
+
 TEST_F(LogFileTest, ShorterRecordFollowsAFailedOne) {
   store_entries(1);
   {

@@ -140,7 +140,7 @@ void LogReplica::compact_entries(const proto::LogRequest& request) {
   if (uncompacted_indexes_.empty() || runtime_.get_monotonic_time() < compaction_time_) return;
   const std::vector indexes(std::from_range, uncompacted_indexes_ | std::views::take(kMaxCompactedEntryCount));
   try {
-    storage_.compact_entries(*state_, indexes);
+    if (!storage_.compact_entries(*state_, indexes)) return;
   } catch (const Error& error) {
     spdlog::warn("cannot yet compact the catalog log: {}", error.what());
     compaction_time_ = runtime_.get_monotonic_time() + kCompactionRetryDelay;

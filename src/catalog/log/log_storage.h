@@ -32,9 +32,10 @@ class LogStorage {
   // After an error, either state may be stored. Throws kDataLoss if the storage turns out to lack those entries.
   virtual void store_state(const ReplicaState& state, std::uint64_t kept_count) = 0;
 
-  // `state` is stored, but its entries at `indexes` have since lost attachments. Frees their space, now or in a later
-  // call. After an error, each attachment may or may not be stored.
-  virtual void compact_entries(const ReplicaState& state, std::span<const std::uint64_t> indexes) = 0;
+  // `state` is stored, but its entries at `indexes` have since lost attachments. Frees their space, unless too little
+  // is unused so far. Does a bounded amount of work, and returns false if it needs another call. After an error, each
+  // attachment may or may not be stored.
+  virtual bool compact_entries(const ReplicaState& state, std::span<const std::uint64_t> indexes) = 0;
 
   // Throws kFenced if another leader may have written to the storage since load_state, and kDataLoss if the stored
   // state was removed or replaced.

@@ -37,8 +37,9 @@ void LogNode::store_state(const ReplicaState& state, std::uint64_t kept_count) {
   }
 }
 
-void LogNode::compact_entries(const ReplicaState& state, std::span<const std::uint64_t> /*indexes*/) {
+bool LogNode::compact_entries(const ReplicaState& state, std::span<const std::uint64_t> /*indexes*/) {
   store_state(state, 0);
+  return true;
 }
 
 class LogWorld::Peers final : public LogPeers {

@@ -29,7 +29,7 @@ enum class MissingRule : std::uint8_t {
 struct LogNode final : LogStorage {
   ReplicaState load_state() override;
   void store_state(const ReplicaState& state, std::uint64_t kept_count) override;
-  void compact_entries(const ReplicaState& state, std::span<const std::uint64_t> indexes) override;
+  bool compact_entries(const ReplicaState& state, std::span<const std::uint64_t> indexes) override;
   void check_ownership() override;
   std::string describe_server() override { return server; }
 
