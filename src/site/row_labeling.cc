@@ -7,9 +7,11 @@
 #include <optional>
 
 #include "algorithm/analytics/label_summary.h"
+#include "algorithm/clusters/center_arithmetic.h"
 #include "base/hash.h"
 #include "base/matrix_operations.h"
 #include "features/column_transform.h"
+#include "features/original_units.h"
 #include "model/label_updater.h"
 #include "site/earlier_labels.h"
 #include "site/row_scan.h"
@@ -282,19 +284,58 @@ double compute_rounding_cost(std::span<const double> columns, const proto::RowTr
   return transform.should_normalize() ? cost / (2 * transform.scales_size()) : cost;
 }
 
+// Returns each column's median magnitude among the task's centers, in the units of the source rows.
+std::vector<double> find_center_magnitudes(const LabelingTask& task, double max_magnitude) {
+  auto model = make_model(
+      parse_as_float64(task.centers.centers(), task.setup.has_float64_centers(), task.setup.dimension(), "centers"),
+      task.transform);
+  const ColumnTransform& transform = model.transform;
+  restore_original_centers(transform.means, transform.scales, transform.is_cosine, model.centers);
+  std::vector<double> magnitudes;
+  std::vector<double> values(model.centers.get_row_count());
+  for (std::size_t column = 0; column < task.setup.dimension(); ++column) {
+    for (const auto [center, value] : std::views::enumerate(values))
+      value = std::abs(model.centers.get_row(center)[column]);
+    const auto median = values.begin() + std::ssize(values) / 2;
+    std::ranges::nth_element(values, median);
+    magnitudes.push_back(*median);
+  }
+  // Unit centers lack the rows' length.
+  if (const double largest = std::ranges::max(magnitudes);
+      transform.is_cosine && transform.means.empty() && largest > 0) {
+    for (double& magnitude : magnitudes) magnitude *= max_magnitude / largest;
+  }
+  return magnitudes;
+}
+
+// A distant row's own error changes no label, so each column's is limited to that of values near the centers.
+double compute_center_rounding_cost(std::vector<double> columns, const LabelingTask& task,
+                                    const proto::SiteVersion& version) {
+  constexpr double kMaxSquaredRelativeError = 0x1p-48;
+  if (columns.empty()) return 0;
+  const std::vector<double> magnitudes = find_center_magnitudes(task, version.max_magnitude());
+  for (auto [error_sum, magnitude] : std::views::zip(columns, magnitudes))
+    error_sum = std::min(error_sum, kMaxSquaredRelativeError * version.total_weight() * magnitude * magnitude);
+  if (!task.transform.should_normalize() || !task.transform.means().empty())
+    return compute_rounding_cost(columns, task.transform);
+  const double length = compute_norm(magnitudes);
+  return length > 0 ? std::accumulate(columns.begin(), columns.end(), 0.0) / (2 * length * length) : 0;
+}
+
 }  // namespace
 
 proto::LabelSummary label_rows(const Snapshot& snapshot, const LabelingTask& task, const LabelDirectory& directory,
                                const std::stop_token& stop_token) {
   snapshot.check_files();
-  const double rounding_cost = compute_rounding_cost(snapshot.sum_rounding_errors(), task.transform);
+  const std::vector<double> rounding_errors = snapshot.sum_rounding_errors();
   proto::LabelSummary summary = write_label_file(snapshot, task, directory, stop_token);
   // A release may have looked for the file just before it appeared.
   if (stop_token.stop_requested()) {
     directory.remove_labels(task.job_id);
     throw Error(ErrorCode::kCancelled, "job_id={} was cancelled", task.job_id);
   }
-  summary.set_rounding_cost(rounding_cost);
+  summary.set_rounding_cost(compute_rounding_cost(rounding_errors, task.transform));
+  summary.set_center_rounding_cost(compute_center_rounding_cost(rounding_errors, task, snapshot.get_version()));
   return summary;
 }
 

@@ -93,3 +93,19 @@ def test_deleted_job_keeps_no_single_row_and_no_center_for_longer_than_needed(fl
         ingest_day(fleet, 2)
         assert fetch_original_centers(fleet, fleet.run_job(9, series="nightly", first_partition="2")).max() < 100
     wait_until(lambda: count_records_with(fleet, kept_center) == 0)
+
+
+def test_id_of_an_erased_center_is_listed_and_takes_no_other_segment(fleet):
+    for seed in range(6):
+        random = np.random.default_rng(seed)
+        rows = np.r_[random.normal(size=(2000, 6)), 200 * random.normal(size=(3, 6))].astype(np.float32)
+        options = {"dataset": f"seed-{seed}", "series": "nightly", "allow_empty_sites": True}
+        for day in (1, 2):
+            fleet.ingest_rows(fleet.A, rows[:1000] if day == 1 else rows, partition=str(day), dataset=f"seed-{seed}")
+        first = fleet.run_job(4, **options)
+        coreset.drop_partitions("1", site=fleet.A, dataset=f"seed-{seed}", config_path=fleet.config_path, purge=True)
+        delete_with_dependents(fleet, [first["job_id"]])
+        second = fleet.run_job(4, **options)
+        largest_id = np.argmax(first["cluster_sizes"])
+        assert np.argmax(second["cluster_sizes"]) == largest_id, seed
+        assert second["drift"]["relocated_ids"] == sorted(set(range(4)) - {largest_id}), seed

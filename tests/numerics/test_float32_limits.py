@@ -42,6 +42,12 @@ def test_standardized_column_below_the_range_of_float32_is_no_constant(tmp_path)
         coreset.CoresetKMeans(1, standardize=True, thread_count=2).fit(tmp_path / "rows.npy")
 
 
+def test_rows_below_the_range_of_float32_are_not_zeros(tmp_path):
+    np.save(tmp_path / "rows.npy", 1e-60 * make_rows(300).astype(np.float64))
+    with pytest.raises(coreset.InvalidArgumentError, match="below the range of float32"):
+        coreset.CoresetKMeans(3, thread_count=2).fit(tmp_path / "rows.npy")
+
+
 @pytest.mark.parametrize(
     ("values", "flag_count"),
     [([20300111, 20300112, 0], 1), ([20300111, 20300112, 0], 2), ([9e6 + 0.6, 9e6 + 1.4, -1], 2)],
@@ -73,3 +79,27 @@ def test_allow_precision_loss_applies_to_a_site_without_fill_values(fleet, stand
             times[::10] = 0
         fleet.ingest_rows(site, np.c_[times, make_rows(3000, seed)], allow_precision_loss=True)
     assert fleet.run_job(3, allow_empty_sites=True, standardize=standardize)["point_count"] == 6000
+
+
+@pytest.mark.parametrize("options", [{}, {"standardize": True}, {"metric": "cosine"}], ids=str)
+def test_assign_is_refused_if_a_fill_value_rounds_the_other_rows_dates(fleet, options):
+    dates = 20300101 + np.random.default_rng(0).integers(0, 14, (5000, 3))
+    fleet.ingest_rows(fleet.A, dates, partition="1")
+    job_id = fleet.run_job(8, allow_empty_sites=True, **options)["job_id"]
+    fleet.ingest_rows(fleet.A, dates[::-1], partition="2")
+    fleet.finish_job(fleet.client.assign_labels(job_id, newest=True, allow_empty_sites=True))
+    dates[0] = 0
+    fleet.ingest_rows(fleet.A, dates, partition="3")
+    with pytest.raises(coreset.InvalidArgumentError, match="cannot label accurately"):
+        fleet.finish_job(fleet.client.assign_labels(job_id, newest=True, allow_empty_sites=True))
+
+
+@pytest.mark.parametrize("options", [{}, {"standardize": True}, {"metric": "cosine"}], ids=str)
+def test_assign_accepts_a_later_row_whose_own_rounding_is_large(fleet, options):
+    rows = np.random.default_rng(0).normal(size=(5000, 3))
+    fleet.ingest_rows(fleet.A, rows, partition="1")
+    job_id = fleet.run_job(8, allow_empty_sites=True, **options)["job_id"]
+    rows[0, 0] = 1e15 / 3
+    fleet.ingest_rows(fleet.A, rows, partition="2")
+    report = fleet.finish_job(fleet.client.assign_labels(job_id, newest=True, allow_empty_sites=True))
+    assert sum(report["cluster_sizes"]) == 10000

@@ -81,6 +81,7 @@ proto::LabelSummary merge_label_summaries(std::span<const proto::LabelSummary> p
     add_values(*total.mutable_cluster_costs(), part.cluster_costs());
     total.set_cost(total.cost() + part.cost());
     total.set_rounding_cost(total.rounding_cost() + part.rounding_cost());
+    total.set_center_rounding_cost(total.center_rounding_cost() + part.center_rounding_cost());
     total.set_zero_vector_count(total.zero_vector_count() + part.zero_vector_count());
     total.set_digest(compute_checksum(std::array{total.digest(), part.digest()}));
     if (!part.has_moves()) continue;

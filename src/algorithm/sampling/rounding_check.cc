@@ -39,12 +39,12 @@ std::string describe_column(const proto::RowMeasurement& measurement, int index)
   return name.empty() ? fmt::format("column_index={}", index) : fmt::format("column={:?}", name);
 }
 
-// Standardization takes a column for a constant if all of its values have underflowed to 0.
+// A column whose values have all underflowed to 0 matters if it is standardized, or if the others are 0 too.
 void check_underflows(const proto::RowMeasurement& measurement) {
   const ColumnMoments moments = merge_all_moments(measurement);
   for (const auto [index, column] : std::views::enumerate(measurement.columns())) {
     check_argument(column.squared_error_sum() == 0 || moments.means[index] != 0 || moments.scatters[index] > 0,
-                   "cannot standardize {}: its values of about {:.2g} are below the range of float32; scale it before "
+                   "cannot cluster {}: its values of about {:.2g} are below the range of float32; scale it before "
                    "the ingest, or remove it",
                    describe_column(measurement, static_cast<int>(index)),
                    std::sqrt(column.squared_error_sum() / moments.weight));
@@ -97,7 +97,8 @@ double estimate_rounding_cost(const proto::JobSetup& job, const MeasureOutcome& 
 
 void check_rounding_errors(const proto::JobSetup& job, const MeasureOutcome& measured, const ReservoirOutcome& sampled,
                            double cost, bool is_exact_fit) {
-  if (!measured.index_plan.transform().scales().empty()) check_underflows(measured.measurement);
+  if (!measured.index_plan.transform().scales().empty() || job.max_magnitude() == 0)
+    check_underflows(measured.measurement);
   check_argument(sampled.sketch_rounding_cost <= kMaxSketchRoundingShare * cost || !sampled.has_shared_cell,
                  "cannot sample accurately: beside max_magnitude={:.3g}, sketches do not resolve the differences in "
                  "other columns (rounding_cost={:.3g}, expected at most {:.3g}); remove fill values and ID columns, "

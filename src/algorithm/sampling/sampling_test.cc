@@ -363,7 +363,8 @@ TEST(SamplingTest, TransformIsRefusedOnlyIfItsRoundingMatters) {
       for (std::size_t row = 0; row < data.centers.get_row_count(); ++row)
         transform.round_row(data.centers.get_row(row), {});
       const auto check_cost = [&] {
-        check_rounding_errors(run.job, run.measured, run.outcome, run.estimate_cost(data.centers));
+        const double cost = run.estimate_cost(data.centers);
+        check_rounding_errors(run.job, run.measured, run.outcome, cost, cost == 0 && !run.outcome.has_shared_cell);
       };
       // Unit rows have an origin. Standardized ones lie in two groups.
       if (distance == 1e4F || is_cosine) {

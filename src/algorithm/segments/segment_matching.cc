@@ -102,10 +102,38 @@ double simulate_uncertain_share(WeightedView rows, const RowLabels& ids, Float64
   return weight * static_cast<double>(stride) / total_weight;
 }
 
+SegmentMatching match_known_segments(WeightedRows rows, EarlierSegments earlier, Float64MatrixView centers,
+                                     double noise_cost) {
+  const std::vector<std::uint32_t> erased_ids = std::exchange(earlier.erased_ids, {});
+  // The known IDs come first, and then the erased and the new ones. A series may have fewer centers than before.
+  std::vector ids(std::from_range, std::views::iota(0UZ, centers.row_count));
+  const auto earlier_ids = std::span(ids).first(std::min(centers.row_count, earlier.centers.get_row_count()));
+  const auto listed_ids = std::ranges::stable_partition(
+      earlier_ids, [&](std::size_t id) { return !std::ranges::binary_search(erased_ids, id); });
+  const auto known_ids = earlier_ids.first(earlier_ids.size() - listed_ids.size());
+  SegmentMatching matching{.order = ids};
+  if (!known_ids.empty()) {
+    for (Float64Matrix* matrix : {&earlier.centers, &earlier.centers_if_standardized}) {
+      if (matrix->get_row_count() > 0) *matrix = gather_rows<double>(*matrix, known_ids);
+    }
+    matching = match_segments(std::move(rows), std::move(earlier), centers, noise_cost);
+  }
+  const std::vector<std::size_t> order = matching.order;
+  for (const auto [id, center] : std::views::zip(ids, order)) matching.order[id] = center;
+  for (std::uint32_t& id : matching.relocated_ids) id = ids[id];
+  matching.relocated_ids.append_range(listed_ids);
+  std::ranges::sort(matching.relocated_ids);
+  // The rows of the erased centers have no known earlier label.
+  matching.changed_row_share.reset();
+  return matching;
+}
+
 }  // namespace
 
 SegmentMatching match_segments(WeightedRows rows, EarlierSegments earlier, Float64MatrixView unscaled_centers,
                                double noise_cost) {
+  if (!earlier.erased_ids.empty())
+    return match_known_segments(std::move(rows), std::move(earlier), unscaled_centers, noise_cost);
   if (std::ranges::equal(earlier.centers.get_view().get_values(), unscaled_centers.get_values()) &&
       std::ranges::all_of(earlier.column_factors, [](double factor) { return factor == 1; })) {
     return {.order = {std::from_range, std::views::iota(0UZ, unscaled_centers.row_count)}, .changed_row_share = 0};

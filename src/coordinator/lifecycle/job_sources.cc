@@ -14,7 +14,7 @@
 namespace coreset {
 namespace {
 
-constexpr std::uint32_t kInitialCentersFormatVersion = 1;
+constexpr std::uint32_t kInitialCentersFormatVersion = 2;
 
 // Jobs with equal descriptions solve the same problem, whatever their seeds.
 std::string describe_problem(const proto::JobRecord& record) {
@@ -41,7 +41,8 @@ std::vector<std::string> list_feature_columns(const proto::DatasetSchema& schema
   return {std::from_range, schema.feature_names()};
 }
 
-std::string encode_initial_centers(Float64MatrixView centers, std::uint32_t k) {
+std::string encode_initial_centers(Float64MatrixView centers, std::uint32_t k,
+                                   std::span<const std::uint32_t> erased_ids) {
   check_argument(centers.row_count >= 1 && centers.row_count <= k,
                  "initial_centers has center_count={}, expected 1 to k={}", centers.row_count, k);
   const auto values = centers.get_values();
@@ -51,19 +52,21 @@ std::string encode_initial_centers(Float64MatrixView centers, std::uint32_t k) {
                 *invalid, static_cast<std::size_t>(invalid - values.begin()) / centers.dimension);
   }
   proto::StoredInitialCenters stored;
-  stored.set_format_version(kInitialCentersFormatVersion);
+  stored.set_format_version(erased_ids.empty() ? 1 : kInitialCentersFormatVersion);
+  stored.mutable_erased_ids()->Assign(erased_ids.begin(), erased_ids.end());
   stored.set_dimension(centers.dimension);
   stored.set_centers(view_bytes(values));
   return stored.SerializeAsString();
 }
 
-Float64Matrix decode_initial_centers(const std::string& blob) {
+DecodedCenters decode_initial_centers(const std::string& blob) {
   const auto stored = parse_message<proto::StoredInitialCenters>(blob);
-  check_argument(stored.format_version() == kInitialCentersFormatVersion,
-                 "cannot read initial_centers: format_version={}, expected {}; upgrade this program",
+  check_argument(stored.format_version() >= 1 && stored.format_version() <= kInitialCentersFormatVersion,
+                 "cannot read initial_centers: format_version={}, expected 1 to {}; upgrade this program",
                  stored.format_version(), kInitialCentersFormatVersion);
   check_stored_fields(stored.dimension() > 0, "dimensions");
-  return parse_as_float64(stored.centers(), true, stored.dimension(), "centers");
+  return {parse_as_float64(stored.centers(), true, stored.dimension(), "centers"),
+          {std::from_range, stored.erased_ids()}};
 }
 
 LoadedSources::LoadedSources(JobStore& store, Runtime& runtime, StoredJobContext& context,
@@ -124,10 +127,11 @@ const SourceJob* LoadedSources::load_job(const proto::JobRecord& record) {
 }
 
 const SourceJob* LoadedSources::load_initial_centers(std::uint32_t dimension) {
-  Float64Matrix centers = decode_initial_centers(load_required_blob(context_, kInitialCentersKey));
+  auto [centers, erased_ids] = decode_initial_centers(load_required_blob(context_, kInitialCentersKey));
   check_argument(centers.get_dimension() == dimension, "initial_centers has dimension={}, expected {}",
                  centers.get_dimension(), dimension);
-  return &jobs_.emplace_back(SourceJob{.centers = std::move(centers), .coreset_blobs = context_});
+  return &jobs_.emplace_back(
+      SourceJob{.centers = std::move(centers), .coreset_blobs = context_, .erased_ids = std::move(erased_ids)});
 }
 
 }  // namespace coreset

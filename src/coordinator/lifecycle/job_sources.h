@@ -21,8 +21,15 @@ inline constexpr const char* kInitialFeatureNamesKey = "initial_feature_names";
 [[nodiscard]] std::vector<std::string> list_feature_columns(const proto::DatasetSchema& schema);
 
 // Returns the centers' blob. Throws kInvalidArgument unless `centers` has 1 to `k` finite rows.
-[[nodiscard]] std::string encode_initial_centers(Float64MatrixView centers, std::uint32_t k);
-[[nodiscard]] Float64Matrix decode_initial_centers(const std::string& blob);
+[[nodiscard]] std::string encode_initial_centers(Float64MatrixView centers, std::uint32_t k,
+                                                 std::span<const std::uint32_t> erased_ids = {});
+
+struct DecodedCenters {
+  Float64Matrix centers;
+  std::vector<std::uint32_t> erased_ids;  // As in SourceJob.
+};
+
+[[nodiscard]] DecodedCenters decode_initial_centers(const std::string& blob);
 
 // Loads and owns what a job takes from earlier jobs and from its client. Not thread-safe.
 class LoadedSources {

@@ -51,13 +51,14 @@ std::map<std::string, std::string> make_initial_blobs(const std::string& centers
 }
 
 // Returns the blob of `centers`, which may be null, and adds its digest to the job's parameters.
-std::string attach_initial_centers(const Float64Matrix* centers, proto::JobRecord& record) {
+std::string attach_initial_centers(const Float64Matrix* centers, proto::JobRecord& record,
+                                   std::span<const std::uint32_t> erased_ids = {}) {
   if (centers == nullptr) return {};
   proto::JobParameters& parameters = *record.mutable_specification()->mutable_parameters();
   check_argument(get_warm_start_job_id(parameters).empty(),
                  "the job has both warm_start_job_id={} and initial_centers, expected at most one of them",
                  get_warm_start_job_id(parameters));
-  std::string blob = encode_initial_centers(*centers, parameters.k());
+  std::string blob = encode_initial_centers(*centers, parameters.k(), erased_ids);
   parameters.set_initial_centers_digest(compute_digest(blob));
   return blob;
 }
@@ -89,10 +90,10 @@ proto::JobRecord JobSubmitter::submit_job(proto::JobParameters parameters, const
   const bool needs_head = !series.empty() && parameters.source_job_id().empty() && initial_centers == nullptr;
   const auto head = needs_head ? find_series_head(leader_, parameters.dataset(), series) : std::nullopt;
   std::vector<std::string> feature_names = initial_feature_names;
-  Float64Matrix series_centers;
+  DecodedCenters series_centers;
   if (head && head->is_deleted()) {
     series_centers = decode_initial_centers(head->series_centers());
-    initial_centers = &series_centers;
+    initial_centers = &series_centers.centers;
     feature_names = list_feature_columns(head->schema());
   } else if (head) {
     parameters.set_source_job_id(head->specification().job_id());
@@ -102,7 +103,8 @@ proto::JobRecord JobSubmitter::submit_job(proto::JobParameters parameters, const
   record.set_request_checksum(checksum);
   *record.mutable_specification() =
       make_specification(leader_.config, leader_.catalog.read_state()->get_dataset(parameters.dataset()), parameters);
-  const auto blobs = make_initial_blobs(attach_initial_centers(initial_centers, record), feature_names);
+  const auto blobs =
+      make_initial_blobs(attach_initial_centers(initial_centers, record, series_centers.erased_ids), feature_names);
   return insert_job(std::move(record), idempotency_key, blobs, [&](proto::JobRecord& job) {
     // The job as it would be if it pinned now.
     proto::JobRecord pinned = job;

@@ -60,10 +60,13 @@ std::string encode_series_centers(JobStore& store, const proto::JobRecord& recor
   }
   if (kept_moments.weight == 0) return {};
   // An ID is a row index, so a small segment keeps its row, with the mean of the other centers.
+  std::vector<std::uint32_t> erased_ids;
   for (const auto [id, size] : std::views::enumerate(result.cluster_sizes())) {
-    if (size < min_size) std::ranges::copy(kept_moments.means, centers.get_row(id).begin());
+    if (size >= min_size) continue;
+    std::ranges::copy(kept_moments.means, centers.get_row(id).begin());
+    erased_ids.push_back(id);
   }
-  return encode_initial_centers(centers, result.center_count());
+  return encode_initial_centers(centers, result.center_count(), erased_ids);
 }
 
 }  // namespace coreset

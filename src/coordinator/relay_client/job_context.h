@@ -41,6 +41,8 @@ struct SourceJob {
   // The job that stored the coreset.
   std::string coreset_job_id;
   BlobReader& coreset_blobs;
+  // In ascending order, the IDs whose centers were erased with their job. Their rows of `centers` name no segment.
+  std::vector<std::uint32_t> erased_ids;
 };
 
 // Each pointer is null if the job's parameters name no such source.

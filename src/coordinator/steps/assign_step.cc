@@ -88,11 +88,18 @@ void check_label_rounding(const proto::LabelSummary& total, const SourceJob& sou
     return;
   }
   // Twice a clustering job's limit, so that rows which their own job accepted by its estimated cost are not refused.
-  check_argument(
-      is_cost_resolved(total.rounding_cost(), total.cost(), 2 * kRoundingShare * epsilon),
-      "cannot label accurately: rounding the rows to float32 has rounding_cost={:.3g}, which is too much for "
-      "cost={:.3g} and epsilon={}; replace the columns' fill values, or ingest with --allow-precision-loss",
-      total.rounding_cost(), total.cost(), epsilon);
+  const auto check_cost = [&](double rounding_cost, double cost) {
+    check_argument(
+        is_cost_resolved(rounding_cost, cost, 2 * kRoundingShare * epsilon),
+        "cannot label accurately: rounding the rows to float32 has rounding_cost={:.3g}, which is too much for "
+        "cost={:.3g} and epsilon={}; replace the columns' fill values, or ingest with --allow-precision-loss",
+        rounding_cost, cost, epsilon);
+  };
+  check_cost(total.rounding_cost(), total.cost());
+  if (is_exact_fit) return;
+  // A fill value without a center causes the rounding of its column, and also has nearly all of the cost.
+  const double weight = std::accumulate(total.cluster_weights().begin(), total.cluster_weights().end(), 0.0);
+  check_cost(total.center_rounding_cost(), source.result.estimated_cost() * weight / source.result.total_weight());
 }
 
 }  // namespace

@@ -148,7 +148,8 @@ Float64Matrix keep_segment_ids(Float64MatrixView centers, const SourceJob& sourc
   const proto::RowTransform& previous_transform = source.result.transform();
   const Float64Matrix previous = convert_centers(source, transform);
   EarlierSegments earlier{.centers = scale_centers(previous, value_scale),
-                          .mean_cost = compute_mean_cost(source.result) * value_scale * value_scale};
+                          .mean_cost = compute_mean_cost(source.result) * value_scale * value_scale,
+                          .erased_ids = source.erased_ids};
   // The earlier labels need the scales, which centers from a file lack, or the rows' lengths, which unit rows lack.
   bool has_earlier_units = previous_transform.scales_size() == transform.scales_size();
   if (!has_earlier_units) {
