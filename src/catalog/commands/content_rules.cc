@@ -271,6 +271,9 @@ void check_contents(const DatasetCatalog& dataset, const CommandInput& input, co
     if (!is_unnamed_append) check_files_are_new(input, difference);
     check_not_rounded_copy(input, difference, target);
     if (input.command.is_append()) check_paths_not_registered(input, *difference.puts.front().put, target);
+    if (const std::string& refusal = difference.puts.front().put->replacement_refusal();
+        input.command.is_append() && !refusal.empty())
+      throw Error(ErrorCode::kConflict, "{}", refusal);
   }
   if (is_unnamed_append && !input.command.is_adoption()) check_holds_all_partitions(input);
 }

@@ -52,11 +52,12 @@ struct OpenedInput {
 class PartitionWriter {
  public:
   PartitionWriter(const StoreContext& context, const IngestOptions& options, const RowCounter& count_rows,
-                  bool is_generated, Matrix& segment_buffer, StagedPartition& result)
+                  bool is_generated, Matrix& segment_buffer, OverlapFinder* overlap_finder, StagedPartition& result)
       : context_(context),
         options_(options),
         count_rows_(count_rows),
         is_generated_(is_generated),
+        overlap_finder_(overlap_finder),
         result_(result),
         entry_(result.entry),
         layout_(*result.entry.mutable_layout()),
@@ -364,6 +365,10 @@ class PartitionWriter {
       }
       row_term_sum_ += sum_row_terms(checksums, extent.row_count());
       hash_source_rows(checksums, first_row, batch, errors);
+      const InputRows input{rows, extent.row_count(), entry_.row_count(), checksums,
+                            std::span(batch.ids).subspan(batch.ids.empty() ? 0 : first_row)};
+      update_row_probe(input, extent);
+      if (overlap_finder_ != nullptr) overlap_finder_->add_rows(input);
       entry_.set_max_magnitude(std::max(entry_.max_magnitude(), std::ranges::max(magnitudes)));
       entry_.set_row_count(entry_.row_count() + count);
       extent.set_row_count(extent.row_count() + count);
@@ -402,6 +407,7 @@ class PartitionWriter {
   const IngestOptions& options_;
   const RowCounter& count_rows_;
   bool is_generated_;
+  OverlapFinder* overlap_finder_;
   StagedPartition& result_;
   proto::PartitionEntry& entry_;
   proto::PartitionLayout& layout_;
@@ -429,13 +435,13 @@ class PartitionWriter {
 StagedPartition stage_partition(const StoreContext& context, const IngestOptions& options,
                                 const PartitionInput& partition, std::uint64_t file_id,
                                 const proto::DatasetSchema& expected_schema, const RowCounter& count_rows,
-                                Matrix& segment_buffer) {
+                                Matrix& segment_buffer, OverlapFinder* overlap_finder) {
   StagedPartition result{.schema = expected_schema};
   result.entry.set_name(partition.name);
   result.entry.set_file_id(file_id);
   const bool is_generated =
       std::ranges::all_of(partition.inputs, [](const IngestInput& input) { return input.open_reader == nullptr; });
-  PartitionWriter writer(context, options, count_rows, is_generated, segment_buffer, result);
+  PartitionWriter writer(context, options, count_rows, is_generated, segment_buffer, overlap_finder, result);
   writer.add_inputs(partition.inputs);
   writer.finish_partition();
   return result;

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "storage/partitions/ingest_request.h"
+#include "storage/partitions/row_overlap.h"
 #include "storage/partitions/store_context.h"
 
 namespace coreset {
@@ -27,10 +28,10 @@ using RowCounter = std::function<void(std::uint64_t row_count, std::uint64_t inp
 // Validates, checksums, indexes and, where needed, copies all rows in one pass, with one segment in memory. A partition
 // that gets an origin takes a second pass. Throws like SegmentStore::ingest_rows, and then leaves the files of
 // `file_id` for the caller to remove. Reuse `segment_buffer` for consecutive partitions: faulting in new memory costs
-// as much as reading the rows.
+// as much as reading the rows. `overlap_finder`, unless null, gets every row.
 StagedPartition stage_partition(const StoreContext& context, const IngestOptions& options,
                                 const PartitionInput& partition, std::uint64_t file_id,
                                 const proto::DatasetSchema& expected_schema, const RowCounter& count_rows,
-                                Matrix& segment_buffer);
+                                Matrix& segment_buffer, OverlapFinder* overlap_finder = nullptr);
 
 }  // namespace coreset
