@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 from fleet import Fleet
+from interface_support import compute_squared_distances
 
 import coreset
 from harness.product import run_command
@@ -94,3 +95,18 @@ def test_requests_that_would_label_by_the_nearest_center_are_refused(fleet):
     ]:
         with pytest.raises(coreset.InvalidArgumentError, match=message):
             submit_job()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a warm job's unmoved centers count as their rows' means")
+def test_cost_holds_a_small_epsilon_after_a_slow_drift(fleet):
+    random = np.random.default_rng(0)
+    means = random.normal(size=(32, 32))
+    options = {"dataset": "drifting", "epsilon": 0.01, "series": "nightly", "allow_empty_sites": True}
+    for day in range(3):
+        rows = ((random.choice(means, 100_000) + random.normal(size=(100_000, 32))) * 1.01**day).astype(np.float32)
+        fleet.ingest_rows(fleet.A, rows, dataset="drifting", replace=True)
+        job_id = fleet.run_job(32, **options)["job_id"]
+    nested = nest_segments(fleet, job_id, 3)
+    labels = compute_squared_distances(rows, fleet.client.fetch_centers(job_id)).argmin(axis=1)
+    centers = fleet.client.fetch_centers(nested["job_id"])[np.array(nested["parent_ids"])[labels]]
+    assert nested["estimated_cost"] == pytest.approx(np.square(rows - centers).sum(), rel=0.01)
