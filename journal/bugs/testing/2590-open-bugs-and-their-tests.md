@@ -26,7 +26,7 @@ The causes come from reading the code.
 | A cancelled job keeps a purged anchor | Only its own partitions decide whether it is listed | The same |
 | A relay without sites keeps rows; a subdirectory stops erasure | It gets no release; every entry is removed as a file | The same |
 | Links lead out of `input_roots` | Only data files are checked, before they are opened | `test_linked_summaries.py`; none for the race |
-| A fleet ingest collapses on a thin link; sites' own partition names block the catalog | A fixed 30 s per request; a quadratic search under the mutex | None: only wall time shows them |
+| Sites' own partition names block the catalog | A quadratic search under the mutex | None: only wall time shows them |
 | The log grows without bound | It has no snapshots | None: it takes millions of files |
 
 ## Found by a review of the manual and the journal
@@ -39,7 +39,7 @@ The causes come from reading the code.
 | Chosen rows avoid the sample | The hash and an inherited projection can be computed ([1301](../coreset/1301-open-rows-chosen-by-their-hash.md)) | `test_chosen_rows.py`; the projection was not reproduced |
 | A rollback of a site and the log loses an ingest | No witness remains | `test_diverged_disks.py` |
 | Constants of 0.1.0 are rounded or refused | Its format has no rounding errors | `test_upgraded_rows.py` |
-| Bytes are miscounted after a relay's rollback; a dump fails beside a drop; a full disk blocks a conversion | [1860](../../decisions/faults/1860-charging-a-lost-relay-session.md), [1630](../../decisions/jobs/1630-postgresql-roles-publications-and-dumps.md); a conversion writes headers | None; not reproduced |
+| A dump fails beside a drop; a full disk blocks a conversion | [1630](../../decisions/jobs/1630-postgresql-roles-publications-and-dumps.md); a conversion writes headers | `test_postgresql_backups.py`; the conversion was not reproduced |
 
 The input cannot decide these, so they have no test: ambiguous CSV files ([2772](../../decisions/input/2772-equal-files-with-two-readings.md)), most partly read readers
 ([1611](../../decisions/input/1611-spent-streams-and-stale-directories.md)), and whether an append with equal features and other IDs holds the purged people.
