@@ -36,6 +36,8 @@ class CatalogLog {
   [[nodiscard]] virtual proto::LogPosition get_committed_position() const = 0;
   // Whether this leader's log, including its queued entries, has that entry. True for index 0.
   [[nodiscard]] virtual bool has_position(const proto::LogPosition& position) const = 0;
+  // Of the leader that began the log.
+  [[nodiscard]] virtual std::uint64_t get_first_epoch() const = 0;
 };
 
 }  // namespace coreset

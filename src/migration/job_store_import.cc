@@ -5,10 +5,8 @@
 #include <utility>
 
 #include "base/error.h"
-#include "base/message.h"
 #include "job_store/job_table.h"
 #include "migration/catalog_conversion.h"
-#include "proto/catalog_log.pb.h"
 
 namespace coreset {
 namespace {
@@ -48,19 +46,15 @@ void commit_import(const FencedDatabase& database, const TableNames& tables, Cat
 }
 
 // A takeover's epoch is at least the database's time, so the log's first epoch exceeds that of every earlier backup.
-void check_lease_precedes_log(const FencedDatabase& database) {
-  for (const SqlRow& row :
-       database.run_query("SELECT epoch, value FROM earlier_lease, log_entries WHERE entry_index = 1")) {
-    const std::uint64_t log_epoch = parse_message<proto::LogEntry>(row.get_string(1)).epoch().epoch();
-    if (std::cmp_less(row.get_integer(0), log_epoch)) continue;
-    throw make_other_log_error(fmt::format("that release led again with epoch={} after the log began with epoch={}",
-                                           row.get_integer(0), log_epoch));
-  }
+void check_lease_precedes_log(const FencedDatabase& database, std::uint64_t first_log_epoch) {
+  const std::int64_t epoch = database.run_query("SELECT epoch FROM earlier_lease").at(0).get_integer(0);
+  if (std::cmp_less(epoch, first_log_epoch)) return;
+  throw make_other_log_error(
+      fmt::format("that release led again with epoch={} after the log began with epoch={}", epoch, first_log_epoch));
 }
 
 // The earlier release may have run again since the import, on a backup.
 void check_tables_imported(const FencedDatabase& database, const TableNames& tables, CatalogLeader& catalog) {
-  if (tables.contains("earlier_lease")) check_lease_precedes_log(database);
   EarlierSites sites;
   try {
     database.run_read_transaction([&](Transaction& transaction) { sites = read_earlier_sites(transaction, tables); },
@@ -80,13 +74,14 @@ void check_tables_imported(const FencedDatabase& database, const TableNames& tab
 
 }  // namespace
 
-void import_job_store(const FencedDatabase& database, CatalogLeader& catalog,
+void import_job_store(const FencedDatabase& database, CatalogLeader& catalog, std::uint64_t first_log_epoch,
                       const std::filesystem::path& sqlite_path) {
   TableNames tables;
   database.run_read_transaction(
       [&](Transaction& transaction) { tables = list_earlier_tables(database.get_dialect(), transaction); });
   if (tables.empty()) return;
   if (const bool has_import = catalog.read_state()->get_import_index() > 0; has_import) {
+    if (tables.contains("earlier_lease")) check_lease_precedes_log(database, first_log_epoch);
     check_tables_imported(database, tables, catalog);
   } else {
     commit_import(database, tables, catalog, sqlite_path);

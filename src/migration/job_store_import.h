@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <filesystem>
 
 #include "catalog/catalog_leader.h"
@@ -12,7 +13,9 @@ namespace coreset {
 //
 // The tables are dropped only once the log has an import, so a call that was interrupted can be repeated, and a backup
 // from before the upgrade loses nothing. Throws kConflict if the log has other entries but no import, or an import of
-// older tables, and kDataLoss as the functions of earlier_tables.h do. Both keep the tables.
-void import_job_store(const FencedDatabase& database, CatalogLeader& catalog, const std::filesystem::path& sqlite_path);
+// older tables, or if the earlier release has led since `first_log_epoch`, and kDataLoss as the functions of
+// earlier_tables.h do. Both keep the tables.
+void import_job_store(const FencedDatabase& database, CatalogLeader& catalog, std::uint64_t first_log_epoch,
+                      const std::filesystem::path& sqlite_path);
 
 }  // namespace coreset

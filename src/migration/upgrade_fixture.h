@@ -67,7 +67,7 @@ struct UpgradeFixture {
     epoch = acquire_lease(*database, "coordinator", std::chrono::hours(1)).epoch.value_or(0);
   }
   void restart_leader() { leader = std::make_unique<CatalogLeader>(log); }
-  void import_tables() { import_job_store({*database, epoch}, *leader, sqlite_path); }
+  void import_tables() { import_job_store({*database, epoch}, *leader, epoch, sqlite_path); }
 
   std::vector<SqlRow> run_statement(const std::string& statement) const {
     std::vector<SqlRow> rows;

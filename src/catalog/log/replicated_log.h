@@ -61,6 +61,9 @@ class ReplicatedLog final : public CatalogLog {
   void confirm_leadership() override;
   [[nodiscard]] proto::LogPosition get_committed_position() const override;
   [[nodiscard]] bool has_position(const proto::LogPosition& position) const override;
+  [[nodiscard]] std::uint64_t get_first_epoch() const override {
+    return state_.lock()->chain.get_epoch_entries().begin()->second.epoch();
+  }
 
   // Returns once a committed entry has the timeline of `server`, which describes the job store, so that no former
   // primary can take over. Throws like wait_for_commit, also if the job store fails, but only if it has to wait.

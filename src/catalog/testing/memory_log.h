@@ -34,6 +34,7 @@ class MemoryLog : public CatalogLog {
     const auto entries = entries_.lock();
     return entries->empty() ? proto::LogPosition() : entries->back().position;
   }
+  [[nodiscard]] std::uint64_t get_first_epoch() const override { return 1; }
   [[nodiscard]] bool has_position(const proto::LogPosition& position) const override {
     const auto entries = entries_.lock();
     return position.index() == 0 ||

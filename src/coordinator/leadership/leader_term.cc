@@ -33,7 +33,7 @@ LeaderTerm::LeaderTerm(const ClusterConfig& config, Database& database, std::uin
           config, epoch,
           {catalog_, transport, runtime, [&config, &transport] { return probe_nodes(config, transport, true); },
            [this] { return jobs_.lifecycle.list_unreleased_job_ids(); }}) {
-  import_job_store({database, epoch}, catalog_, config.job_store.sqlite_path);
+  import_job_store({database, epoch}, catalog_, log_->get_first_epoch(), config.job_store.sqlite_path);
   catalog_operations_.recover_jobs();
   operations_.resume_operations();
   scheduler_ = std::jthread([this] { run_scheduler(); });
