@@ -161,7 +161,6 @@ def test_only_a_deliberate_empty_ingest_removes_the_late_rows_of_an_empty_day(fl
     assert get_row_counts(fleet) == {DAY_1: 0}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the catalog has checksums of files, not of rows")
 def test_a_copied_file_that_has_grown_adds_its_earlier_rows_only_once(fleet, tmp_path):
     options = {"partition": DAY_1, "id_column": "shopper"}
     fleet.ingest_rows(A, write_late_rows(tmp_path / "day", [1]), **options)

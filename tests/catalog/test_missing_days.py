@@ -1,6 +1,5 @@
 """A job waits for a day that is missing from its window."""
 
-import pytest
 from blocked_jobs import wait_for_end_or_blocking_reason
 from fleet import make_rows
 

@@ -43,7 +43,6 @@ def test_finished_day_without_rows_does_not_block_a_later_day(fleet, tmp_path):
     assert fleet.ingest_rows(fleet.A, directory)["added_partitions"] == ["3"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no run of input files is compared with stored files")
 def test_compaction_into_two_files_beside_a_new_file_adds_no_row_twice(fleet, tmp_path):
     def ingest_files(name, *file_ids, **options):
         for index, ids in enumerate(file_ids):

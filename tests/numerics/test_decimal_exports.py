@@ -21,7 +21,6 @@ def test_replica_of_decimal_columns_is_accepted_from_the_same_digits_in_csv(site
     assert site.list_partitions() == {"day": (3000, [A, B])}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="appends are compared by checksums of their values")
 def test_export_of_the_same_ids_with_fewer_digits_counts_once(site, tmp_path):
     frame = pd.DataFrame(make_rows(100), columns=list("xyz")).assign(id=[f"u{index}" for index in range(100)])
     frame.to_csv(tmp_path / "rows.csv", index=False, float_format="%.4f")

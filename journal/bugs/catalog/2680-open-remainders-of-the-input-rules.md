@@ -1,7 +1,4 @@
-# Open: remainders of the rules on bounds, unfinished days and compactions
+# Remainders of the rules on bounds, unfinished days and compactions
 
-**Found by** an independent test of the fixes. Each has an expected failure in `test_undecided_inputs.py`.
-
-| Case | Cause |
-|---|---|
-| Appends that are compacted into two files count twice beside a new file | Single files and the whole input are compared with stored runs, but no run of input files |
+**Found by** an independent test of the fixes. All are fixed: [bounds on dates without a leading year](2730-bounds-on-dates-without-a-leading-year.md),
+[an empty day beside a staged one](../input/2735-empty-day-blocked-its-table.md), and [compacted appends](2739-append-repeated-stored-rows.md).

@@ -26,7 +26,6 @@ The causes come from reading the code.
 | A cancelled job keeps a purged anchor | Only its own partitions decide whether it is listed | The same |
 | A relay without sites keeps rows; a subdirectory stops erasure | It gets no release; every entry is removed as a file | The same |
 | Links lead out of `input_roots` | Only data files are checked, before they are opened | `test_linked_summaries.py`; none for the race |
-| Sites' own partition names block the catalog | A quadratic search under the mutex | None: only wall time shows them |
 | The log grows without bound | It has no snapshots | None: it takes millions of files |
 
 ## Found by a review of the manual and the journal
@@ -34,7 +33,6 @@ The causes come from reading the code.
 | Bug | Cause | Test |
 |---|---|---|
 | Large close values beside 0 are merged | That column gets no origin ([1600](../../decisions/input/1600-origins-before-rounding.md)) | `test_float32_limits.py` |
-| An export with fewer digits counts twice | Appends are compared by their values | `test_decimal_exports.py` |
 | Every ID is given up after late rows, or a changed constant under cosine | Only constant columns are omitted ([1620](../../decisions/centers/1620-segment-ids-by-overlap.md)) | `test_advancing_columns.py` |
 | Chosen rows avoid the sample | The hash and an inherited projection can be computed ([1301](../coreset/1301-open-rows-chosen-by-their-hash.md)) | `test_chosen_rows.py`; the projection was not reproduced |
 | A rollback of a site and the log loses an ingest | No witness remains | `test_diverged_disks.py` |

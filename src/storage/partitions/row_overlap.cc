@@ -19,8 +19,8 @@ namespace coreset {
 namespace {
 
 constexpr std::size_t kProbeValueCount = 8;
-// Fewer values could be roundings of each other by chance.
-constexpr std::uint64_t kMinRoundedValueCount = 32;
+// Fewer values could be roundings of each other by chance, or without IDs equal.
+constexpr std::uint64_t kMinValueCount = 32;
 // One row in this many may lack a match, as after a few corrections.
 constexpr std::uint64_t kRowsPerMismatch = 16;
 // Whole numbers with trailing zeros have at least three significant digits.
@@ -63,8 +63,8 @@ std::uint64_t get_row_key(const InputRows& input, std::size_t row) {
   return input.ids.empty() ? input.checksums[row] : compute_checksum(input.ids[row]);
 }
 
-bool may_compare_roundings(const proto::Extent& extent, std::size_t dimension) {
-  return extent.row_count() * dimension >= kMinRoundedValueCount;
+bool has_enough_values(const proto::Extent& extent, std::size_t dimension) {
+  return extent.row_count() * dimension >= kMinValueCount;
 }
 
 void add_origin(const proto::PartitionEntry& entry, MutableMatrixView rows) {
@@ -120,7 +120,7 @@ class AppendedRows {
           std::size_t& count = unmatched_counts.try_emplace(equal_rows.data(), equal_rows.size()).first->second;
           count > 0 ? --count : ++mismatch_count;
         } else if (const auto partner = find_partner(stored, key, aligned_row + stored.extent_row + row);
-                   partner && may_compare_roundings(extent, stored.rows.dimension)) {
+                   partner && has_enough_values(extent, stored.rows.dimension)) {
           pairs.emplace_back(*partner, row);
         } else {
           ++mismatch_count;
@@ -197,10 +197,9 @@ OverlapFinder::OverlapFinder(std::span<const proto::ObjectHeader* const> stored)
   for (const proto::ObjectHeader* header : stored) {
     const proto::PartitionLayout& layout = header->entry().layout();
     for (std::uint64_t first_row = 0; const proto::Extent& extent : layout.extents()) {
-      if (extent.has_probe()) {
+      if (extent.has_probe() && (layout.id_type() != 0 || has_enough_values(extent, layout.dimension()))) {
         files_by_key_[extent.probe().key()].push_back(files_.size());
-        if (layout.id_type() == 0 && may_compare_roundings(extent, layout.dimension()))
-          files_by_row_[extent.probe().row_index()].push_back(files_.size());
+        if (layout.id_type() == 0) files_by_row_[extent.probe().row_index()].push_back(files_.size());
         files_.push_back({header, &extent, first_row});
       }
       first_row += extent.row_count();

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <atomic>
 #include <map>
+#include <optional>
 #include <set>
 
 #include "base/error.h"
@@ -93,6 +94,8 @@ class Ingest {
                         request.inputs};
     }
     if (!options_.should_replace) kept_ = held_;
+    // With a key, the catalog decides by that alone.
+    if (report_.is_append && options_.key.empty()) overlap_finder_.emplace(list_append_peers());
     for (const PartitionInput& input :
          is_unnamed ? std::span<const PartitionInput>(&unnamed_input_, 1) : std::span(request.partitions)) {
       tasks_.push_back({.input = &input, .stored = find_held_object(input.name)});
@@ -118,6 +121,8 @@ class Ingest {
     describe_inputs();
     check_directories();
     store_objects();
+    if (overlap_finder_ && !tasks_.empty())
+      append_conflict_ = overlap_finder_->describe_conflict(context_, make_header(tasks_.front()));
     send_command();
     while (!report_.outcome.required_name().empty()) {
       rename_append(report_.outcome.required_name());
@@ -144,6 +149,16 @@ class Ingest {
     std::uint64_t last_number = 0;
     for (std::string_view name : std::views::keys(held_)) consume_number(name, make_append_prefix(target), last_number);
     return make_append_name(target, last_number + 1);
+  }
+
+  // Returns the objects whose rows the append must not repeat: those of its partition, or all if it has none.
+  [[nodiscard]] std::vector<const proto::ObjectHeader*> list_append_peers() const {
+    std::vector<const proto::ObjectHeader*> peers;
+    for (const auto& [name, header] : held_) {
+      if (!options_.should_append || get_parent_partition(name) == get_parent_partition(unnamed_input_.name))
+        peers.push_back(header);
+    }
+    return peers;
   }
 
   [[nodiscard]] bool is_reported_damaged(const proto::ObjectHeader& header) const {
@@ -193,9 +208,10 @@ class Ingest {
     std::vector<Matrix> segment_buffers(kMaxConcurrentPartitionCount);
     run_parallel_in_order(tasks_.size(), segment_buffers.size(), [&](std::size_t index, std::size_t worker_index) {
       PartitionTask& task = tasks_[index];
-      task.staged = task.is_skipped ? StagedPartition{.entry = task.stored->entry()}
-                                    : stage_partition(context_, options_, *task.input, object_ids[index], schema,
-                                                      count_rows, segment_buffers[worker_index]);
+      task.staged = task.is_skipped
+                        ? StagedPartition{.entry = task.stored->entry()}
+                        : stage_partition(context_, options_, *task.input, object_ids[index], schema, count_rows,
+                                          segment_buffers[worker_index], overlap_finder_ ? &*overlap_finder_ : nullptr);
     });
     for (const PartitionTask& task : tasks_) {
       merge_schema(task.staged.schema, "partition=" + task.input->name, options_.dataset, schema);
@@ -267,6 +283,7 @@ class Ingest {
   bool try_reuse_object(PartitionTask& task) {
     if (task.stored == nullptr || task.stored->entry().digest() != task.staged.entry.digest()) return false;
     google::protobuf::util::MessageDifferencer differencer;
+    differencer.IgnoreField(proto::Extent::descriptor()->FindFieldByName("probe"));
     // The status of a copied file only serves to skip it later.
     if (!options_.skips_unchanged_files) {
       differencer.IgnoreField(proto::Extent::descriptor()->FindFieldByName("source"));
@@ -342,7 +359,7 @@ class Ingest {
       if (!task.is_new()) continue;
       put.set_is_stored_order_lost(is_stored_order_lost(task));
       if (options_.should_replace || options_.should_purge) continue;
-      put.set_replacement_refusal(describe_replacement_conflict(task));
+      put.set_replacement_refusal(report_.is_append ? append_conflict_ : describe_replacement_conflict(task));
     }
     unsent_object_ids_.clear();
     static_cast<CommitReport&>(report_) = dataset_.commit_command(command_);
@@ -390,6 +407,8 @@ class Ingest {
   proto::Command command_;
   PartitionInput unnamed_input_;
   std::vector<PartitionTask> tasks_;  // In ascending order of name.
+  std::optional<OverlapFinder> overlap_finder_;
+  std::string append_conflict_;
   std::set<std::uint64_t> unsent_object_ids_;
   std::set<std::uint64_t> verified_object_ids_;
   IngestReport report_;

@@ -1,0 +1,60 @@
+"""An append that repeats a stored file's rows is refused, and one that only resembles them is not."""
+
+import numpy as np
+import pandas as pd
+import pytest
+from fleet import make_rows
+
+import coreset
+
+
+def make_frame(rows, has_ids, first_id=0):
+    frame = pd.DataFrame(rows).add_prefix("x")
+    return frame.assign(shopper=np.arange(len(frame)) + first_id) if has_ids else frame
+
+
+def append_files(fleet, directory, frames, **options):
+    directory.mkdir()
+    for index, frame in enumerate(frames):
+        frame.to_parquet(directory / f"{index}.parquet", index=False)
+    id_column = "shopper" if "shopper" in frames[0] else None
+    return fleet.ingest_rows(fleet.A, directory, id_column=id_column, **options)["added_row_count"]
+
+
+@pytest.mark.parametrize("options", [{"partition": "day", "append": True}, {"register": True}], ids=["late", "unnamed"])
+@pytest.mark.parametrize("has_ids", [False, True])
+def test_append_with_the_rows_of_a_stored_file_needs_a_new_key(fleet, tmp_path, has_ids, options):
+    frame = make_frame(make_rows(500), has_ids)
+    day, first, second, third, new = (frame[start : start + 100] for start in range(0, 500, 100))
+    append_files(fleet, tmp_path / "day", [day], partition="day")
+    for index, batch in enumerate((first, second, third)):
+        assert append_files(fleet, tmp_path / f"batch-{index}", [batch], **options) == 100
+    mixed = pd.concat([second, new]).sample(frac=1, random_state=0)
+    inputs = {
+        "mixed": [mixed],
+        "split": [mixed[:70], mixed[70:]],
+        "merged": [pd.concat([first, third])],
+        "whole-day": [frame],
+        "rounded": [first.round(2), new],
+    }
+    if has_ids:
+        inputs["rounded-and-mixed"] = [mixed.round(3)]
+    for name, frames in inputs.items():
+        with pytest.raises(coreset.ConflictError, match=r"repeats the rows of .*0\.parquet in partition="):
+            append_files(fleet, tmp_path / name, frames, **options)
+    assert fleet.client.list_partitions()[0]["row_count"] == 400
+    assert append_files(fleet, tmp_path / "deliberate", [mixed], key="again", **options) == 200
+
+
+@pytest.mark.parametrize("has_ids", [False, True])
+def test_appends_that_share_ids_or_frequent_rows_are_added(fleet, tmp_path, has_ids):
+    generator = np.random.default_rng(0)
+    rows = generator.normal(size=(200, 6)) / 10
+    # A third of the shoppers has changed.
+    next_rows = np.where(np.arange(200)[:, None] % 3 == 0, rows + 0.01, rows)
+    batches = [np.zeros((100, 6)), rows, rows + 0.001, next_rows]
+    batches += [generator.integers(2, size=(row_count, 6)) + 5.0 for row_count in (1, 20, 2000, 2001)]
+    for index, batch in enumerate(batches):
+        # A file of one row is repeated by any row with its ID and its values.
+        frame = make_frame(batch, has_ids, first_id=-1 if len(batch) == 1 else 0)
+        assert append_files(fleet, tmp_path / str(index), [frame]) == len(batch)
