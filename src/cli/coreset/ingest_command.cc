@@ -53,8 +53,11 @@ IngestReport ingest_with_progress(const IngestCommandOptions& options) {
     }
   };
   const ClusterConfig config = load_cluster_config(options.client.config_path);
-  ApiClient client(
-      config, {.retry_seconds = options.client.retry_seconds, .stop_token = ingest.stop_token, .site = options.site});
+  // Every site may ingest at once, and a cluster may have more sites than the coordinator has connections.
+  ApiClient client(config, {.retry_seconds = options.client.retry_seconds,
+                            .stop_token = ingest.stop_token,
+                            .keeps_connections = false,
+                            .site = options.site});
   return ingest_paths(config, client, options.site, options.paths, options.partition, ingest);
 }
 
