@@ -131,9 +131,11 @@ struct SliceStore::State {
     std::shared_ptr<const MappedFile> mapping;
   };
 
+  [[nodiscard]] bool is_listed(const FileName& name) const {
+    return name.pin_index != 0 && std::ranges::contains(retention.job_checksums(), name.job_checksum);
+  }
   [[nodiscard]] bool is_retained(const FileName& name) const {
-    return name.pin_index > retention.catalog_index() ||
-           (name.pin_index != 0 && std::ranges::contains(retention.job_checksums(), name.job_checksum));
+    return name.pin_index > retention.catalog_index() || is_listed(name);
   }
 
   // An operator may remove the directory at any time.
@@ -156,18 +158,18 @@ struct SliceStore::State {
     remove_excluded_files();
   }
 
-  // Goes by the directory, and so also removes what a crash or a failed removal has left.
+  // Goes by the directory, and so also removes what a crash or a failed removal has left. Entries that the store has
+  // not named, such as `lost+found`, stay.
   void remove_excluded_files() {
     std::erase_if(entries, [&](const auto& entry) { return !is_retained(entry.second.name); });
     std::erase_if(unfinished_files, [&](const auto& entry) { return !is_retained(entry.second); });
     evict_files(0);
     for (const std::string& text : file_system->list_directory(directory)) {
-      const std::optional<FileName> name = parse_file_name(text);
-      const auto entry = name ? entries.find(name->key_digest) : entries.end();
+      const std::optional<FileName> name = parse_file_name(std::filesystem::path(text).stem());
+      if (!name) continue;
+      const auto entry = entries.find(name->key_digest);
       const bool is_published = entry != entries.end() && entry->second.name.format_name() == text;
-      if (!is_published && !unfinished_files.contains(text) && text != kRetentionName) {
-        file_system->remove_file(directory / text);
-      }
+      if (!is_published && !unfinished_files.contains(text)) file_system->remove_file(directory / text);
     }
   }
 
@@ -178,6 +180,7 @@ struct SliceStore::State {
     append_value(bytes, compute_checksum(payload, kFormatVersion));
     bytes += payload;
     const std::filesystem::path path = directory / fmt::format("{}.tmp", kRetentionName);
+    file_system->remove_file(path);
     const std::unique_ptr<File> file = file_system->create_file(path);
     file->write_at(0, bytes);
     file->sync_contents();
@@ -413,10 +416,18 @@ void SliceStore::apply_retention(const proto::CacheRetention& retention) {
   const auto get_position = [](const proto::CacheRetention& value) {
     return std::pair(value.epoch(), value.catalog_index());
   };
+  const bool has_new_epoch = retention.epoch() > state_->retention.epoch();
   if (get_position(retention) >= get_position(state_->retention)) state_->retention = retention;
+  // The log may have been reset or cut since, so the pin_index of an earlier epoch's file proves nothing.
+  if (has_new_epoch) {
+    std::erase_if(state_->entries, [&](const auto& entry) { return !state_->is_listed(entry.second.name); });
+    std::erase_if(state_->unfinished_files, [&](const auto& entry) { return !state_->is_listed(entry.second); });
+  }
   state_->restore_directory();
   state_->remove_excluded_files();
   lock.unlock();
+  // Once the epoch is stored, a restart would retain a file whose removal was lost.
+  state_->file_system->sync_directory(state_->directory);
   state_->store_retention();
   state_->file_system->sync_directory(state_->directory);
   state_->file_system->sync_directory(state_->directory.parent_path());

@@ -76,8 +76,8 @@ class SliceStore {
   void check_space(const SliceOwner& owner, std::uint64_t size_bytes);
 
   // Durably removes the files of the jobs that `retention` excludes, including unfinished files, and keeps those jobs
-  // from publishing more, also after a restart. Ignores a retention that precedes the current one. Throws the disk's
-  // errors.
+  // from publishing more, also after a restart. Ignores a retention that precedes the current one. The first one of an
+  // epoch spares only the jobs that it lists. Throws the disk's errors.
   void apply_retention(const proto::CacheRetention& retention);
 
  private:

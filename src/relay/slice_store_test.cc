@@ -101,7 +101,18 @@ TEST_F(SliceStoreTest, RerunFindsAndLeavesNoFile) {
   EXPECT_THAT(list_contents(), ElementsAre("cached"));
 }
 
+TEST_F(SliceStoreTest, RetentionOfAResetLogErasesTheFilesOfTheFormerOne) {
+  store.apply_retention(make_retention(5, {}));
+  write_file(store, first, "listed", "listed rows");
+  write_file(store, second, "unlisted", "purged rows");
+  sync_files();
+  store.apply_retention(make_retention(3, {first}, /*epoch=*/2));
+  disk.simulate_crash();
+  EXPECT_THAT(list_contents(), ElementsAre("listed rows"));
+}
+
 TEST_F(SliceStoreTest, RetentionDurablyErasesWhatOnlyExcludedJobsUsed) {
+  store.apply_retention(make_retention(5, {}));
   write_file(store, first, "expired", "expired rows");
   write_file(store, first, "shared", "shared rows");
   const std::unique_ptr<SliceSink> sink = store.create_file(first, "unfinished");

@@ -32,7 +32,6 @@ def wait_for_release(client, job_id):
     wait_until(lambda: client.get_job(job_id)["is_released"])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a relay stops erasing at an entry that is no file")
 def test_relay_erases_purged_rows_beside_a_subdirectory(fleet):
     fleet.ingest_rows(fleet.A, make_day_rows(0), partition="day")
     fleet.run_job(allow_empty_sites=True)
@@ -42,7 +41,6 @@ def test_relay_erases_purged_rows_beside_a_subdirectory(fleet):
     assert not has_day_rows(directory, 0)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the last job with the former k stays retained")
 def test_rows_of_a_dropped_day_leave_the_relay_with_the_next_night_of_another_k(fleet):
     options = {"series": "nightly", "allow_empty_sites": True}
     fleet.ingest_rows(fleet.A, make_day_rows(0), partition="0")
@@ -71,21 +69,23 @@ def ingest_rows(cluster, site, rows, **options):
     cluster.run_command("ingest", cluster.directory / "rows.npy", site=site, **options)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only relays of regions with sites get a release")
-def test_deleted_job_leaves_no_rows_at_the_relay_of_a_region_without_sites(tmp_path):
+@pytest.mark.parametrize("is_deleted", [True, False])
+def test_deleted_or_replaced_job_leaves_no_rows_at_the_relay_of_a_region_without_sites(tmp_path, is_deleted):
     with LogCluster(tmp_path, 2) as cluster:
         cluster.start_nodes()
         for seed, site in enumerate(cluster.sites):
             ingest_rows(cluster, site, make_day_rows(seed))
         client = cluster.create_client()
-        wait_for_release(client, job_id := cluster.run_job()["job_id"])
+        wait_for_release(client, job_id := cluster.run_job(series="nightly")["job_id"])
         wait_until(lambda: has_day_rows(cluster.get_disk("relay-1") / "slices", 1))
         client.retire_site("site-1")
         cluster.kill_nodes("site-1")
         restart_coordinator(cluster, r'sites = \[\{ name = "site-1".*', "sites = []")
-        client.delete_job(job_id)
-        wait_for_release(client, cluster.run_job()["job_id"])
-        assert not has_day_rows(cluster.get_disk("relay-1") / "slices", 1)
+        if is_deleted:
+            client.delete_job(job_id)
+        else:
+            cluster.run_job(series="nightly")
+        wait_until(lambda: not has_day_rows(cluster.get_disk("relay-1") / "slices", 1))
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a job's own partitions decide whether it is listed")

@@ -9,7 +9,6 @@
 #include "base/error.h"
 #include "base/hash.h"
 #include "coordinator/lifecycle/notification_call.h"
-#include "coordinator/lifecycle/plan_lineage.h"
 
 namespace coreset {
 namespace {
@@ -33,12 +32,6 @@ proto::CacheRetention compute_cache_retention(const LeaderContext& leader) {
     }
   }
   return retention;
-}
-
-std::uint64_t get_purge_index(const SiteState& site) {
-  std::uint64_t index = 0;
-  for (const HolderRecord& holder : site.holders | std::views::values) index = std::max(index, holder.purge_index);
-  return index;
 }
 
 std::vector<std::string> CacheNotifier::Target::list_pending_nodes(std::uint64_t purge_index) const {
@@ -71,7 +64,7 @@ CacheNotifier::~CacheNotifier() {
   for (const std::shared_future<void>& task : tasks) task.wait();
 }
 
-void CacheNotifier::update_purge_index() {
+void CacheNotifier::follow_catalog() {
   const auto catalog_state = catalog_.read_state();
   const auto state = state_.lock();
   if (std::exchange(state->catalog_index, catalog_state->get_index()) == catalog_state->get_index()) return;
@@ -80,16 +73,30 @@ void CacheNotifier::update_purge_index() {
       state->purge_index = std::max(state->purge_index, get_purge_index(site));
     }
   }
+  const std::size_t deleted_job_count = catalog_state->get_deleted_jobs().size();
+  if (std::exchange(state->deleted_job_count, deleted_job_count) == deleted_job_count) return;
+  for (Target& target : state->targets) target.is_outdated |= target.relay != nullptr;
+}
+
+void CacheNotifier::observe_record(const proto::JobRecord& record, bool has_new_state) {
+  if (!has_new_state || record.state() != proto::JOB_STATE_DONE || record.pin_index() == 0 || record.is_released())
+    return;
+  for (const auto state = state_.lock(); Target& target : state->targets) {
+    const bool gets_release =
+        std::ranges::contains(record.specification().regions(), target.region->name, &proto::Region::name);
+    target.is_outdated |= target.relay != nullptr && !gets_release;
+  }
 }
 
 void CacheNotifier::start_calls() {
-  update_purge_index();
+  follow_catalog();
   const auto state = state_.lock();
   for (std::size_t index = 0; index < state->targets.size(); ++index) {
     Target& target = state->targets[index];
     const bool is_new_purge = target.attempted_index < state->purge_index;
     const bool is_due = is_new_purge || runtime_.get_monotonic_time() >= target.retry_time;
-    if (target.is_running || !is_due || target.list_pending_nodes(state->purge_index).empty()) continue;
+    const bool is_needed = target.is_outdated || !target.list_pending_nodes(state->purge_index).empty();
+    if (target.is_running || !is_due || !is_needed) continue;
     target.retry_delay = compute_notification_delay(is_new_purge ? Milliseconds(0) : target.retry_delay);
     target.task = runtime_.start_task(std::bind_front(&CacheNotifier::notify_target, this, index, state->purge_index));
     target.is_running = true;
@@ -99,8 +106,13 @@ void CacheNotifier::start_calls() {
 void CacheNotifier::notify_target(std::size_t target_index, std::uint64_t purge_index) {
   // Only `region` and `relay` may be read without the lock.
   Target& target = state_.lock()->targets[target_index];
+  auto state = state_.lock();
+  bool is_outdated = std::exchange(target.is_outdated, false);
+  const std::vector<std::string> nodes = target.list_pending_nodes(purge_index);
+  state.unlock();
   const boost::scope::scope_exit end_call([&] {
-    const auto state = state_.lock();
+    const auto lock = state_.lock();
+    target.is_outdated |= is_outdated;
     target.attempted_index = purge_index;
     target.retry_time = runtime_.get_monotonic_time() + target.retry_delay;
     target.is_running = false;
@@ -109,14 +121,11 @@ void CacheNotifier::notify_target(std::size_t target_index, std::uint64_t purge_
   try {
     *request.mutable_release()->mutable_retention() = compute_retention_();
   } catch (const Error& error) {
-    spdlog::warn("cannot yet tell the nodes' caches of a purge: {}", error.what());
+    spdlog::warn("cannot yet send the retention to the nodes' caches: {}", error.what());
     return;
   }
   const proto::CacheRetention& retention = request.release().retention();
   request.set_epoch(retention.epoch());
-  auto state = state_.lock();
-  const std::vector<std::string> nodes = target.list_pending_nodes(purge_index);
-  state.unlock();
   if (target.relay == nullptr) request.mutable_release()->mutable_sites()->Assign(nodes.begin(), nodes.end());
   for (const NodeConfig& relay : target.region->relays) {
     if (target.relay != nullptr && target.relay != &relay) continue;
@@ -124,7 +133,9 @@ void CacheNotifier::notify_target(std::size_t target_index, std::uint64_t purge_
     const proto::RelayReply reply =
         send_notification(transport_, *target.region, relay.name, description, request, stop_source_.get_token());
     if (!reply.has_payload() && (target.relay != nullptr || !reply.has_blocked_status())) continue;
+    is_outdated = false;
     state.lock();
+    if (target.relay != nullptr) target.retry_delay = {};
     for (const std::string& node : nodes) {
       if (!std::ranges::contains(reply.blocked_status().sites(), node, &proto::BlockingNode::node)) {
         target.confirmed_indexes[node] = retention.catalog_index();
@@ -133,11 +144,12 @@ void CacheNotifier::notify_target(std::size_t target_index, std::uint64_t purge_
     state.unlock();
     return;
   }
-  if (target.relay != nullptr) spdlog::warn("relay={} has not yet erased the purged rows", target.relay->name);
+  if (target.relay != nullptr)
+    spdlog::warn("relay={} has not yet erased the rows that it may no longer keep", target.relay->name);
 }
 
 void CacheNotifier::wait_for_relays() {
-  update_purge_index();
+  follow_catalog();
   const std::uint64_t purge_index = state_.lock()->purge_index;
   const auto is_settled = [&](const Target& target) {
     return target.relay == nullptr || target.attempted_index >= purge_index ||

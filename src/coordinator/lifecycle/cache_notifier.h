@@ -12,21 +12,20 @@
 #include "base/runtime.h"
 #include "catalog/catalog_leader.h"
 #include "coordinator/lifecycle/leader_context.h"
+#include "coordinator/lifecycle/plan_lineage.h"
 #include "proto/pin.pb.h"
 #include "rpc/cluster_config.h"
 #include "rpc/transport.h"
 
 namespace coreset {
 
-// Returns the index of the entry that last purged rows of the site, or 0.
-[[nodiscard]] std::uint64_t get_purge_index(const SiteState& site);
-
 // Returns the jobs for which nodes may keep data now.
 [[nodiscard]] proto::CacheRetention compute_cache_retention(const LeaderContext& leader);
 
 // After a purge, sends the retention to every configured relay, and through them to every site, until each has
-// confirmed it. Confirmations are not stored, so each leader asks all nodes once if the catalog has any purge.
-// Thread-safe.
+// confirmed it. A job's release reaches only the relays of its regions, so it also sends the retention to the other
+// relays after a job's end, and to all after a deletion. Confirmations are not stored, so each leader asks once if the
+// catalog has any purge or deletion. Thread-safe.
 class CacheNotifier {
  public:
   // The references must outlive the object.
@@ -36,6 +35,9 @@ class CacheNotifier {
   CacheNotifier& operator=(const CacheNotifier&) = delete;
   // Interrupts the open calls.
   ~CacheNotifier();
+
+  // See JobLifecycle::RecordObserver.
+  void observe_record(const proto::JobRecord& record, bool has_new_state);
 
   // Starts the calls that are due, and does not block. Call it periodically.
   void start_calls();
@@ -56,6 +58,8 @@ class CacheNotifier {
     std::map<std::string, std::uint64_t> confirmed_indexes;
     // The purge index at the start of the last call that has ended.
     std::uint64_t attempted_index = 0;
+    // Whether a relay needs a retention from after a job's end or deletion.
+    bool is_outdated = false;
     Milliseconds retry_delay{};
     Milliseconds retry_time{};
     bool is_running = false;
@@ -70,9 +74,10 @@ class CacheNotifier {
     std::uint64_t catalog_index = 0;
     // Over all datasets, at catalog_index.
     std::uint64_t purge_index = 0;
+    std::size_t deleted_job_count = 0;
   };
 
-  void update_purge_index();
+  void follow_catalog();
   void notify_target(std::size_t target_index, std::uint64_t purge_index);
   [[nodiscard]] std::vector<std::string> list_pending_nodes(bool are_relays, std::uint64_t purge_index) const;
 

@@ -18,7 +18,13 @@ struct JobServices {
       const ClusterConfig& config, JobStore& store, CatalogLeader& catalog, Transport& transport, Runtime& runtime,
       const std::function<void()>& on_change = [] {},
       EntryLinkSource list_entry_links = [](std::uint64_t) { return std::vector<proto::LinkBytes>(); })
-      : lifecycle(store, catalog, runtime, std::bind_front(&JobDeleter::observe_record, &deleter), on_change),
+      : lifecycle(
+            store, catalog, runtime,
+            [this](const proto::JobRecord& record, bool has_new_state) {
+              deleter.observe_record(record, has_new_state);
+              cache_notifier.observe_record(record, has_new_state);
+            },
+            on_change),
         context{config, store, catalog, transport, runtime, lifecycle, std::move(list_entry_links)},
         scheduler(context, on_change),
         cache_notifier(config, catalog, transport, runtime, [this] { return compute_cache_retention(context); }) {}

@@ -13,6 +13,9 @@
 
 namespace coreset {
 
+// Returns the index of the entry that last purged rows of the site, or 0.
+[[nodiscard]] std::uint64_t get_purge_index(const SiteState& site);
+
 // Jobs with equal descriptions can use one plan.
 [[nodiscard]] std::string describe_plan_parameters(const proto::JobSpecification& specification);
 
@@ -22,8 +25,8 @@ namespace coreset {
                                       std::string JobSummary::* predecessor = &JobSummary::plan_source_job_id);
 
 // Returns the unfinished jobs, and the recent ones whose slices a later job is likely to use: of each series, a few
-// done jobs that have no successor in it, and the jobs that ended without a result since. Omits deleted jobs and those
-// with a purged lineage.
+// done jobs that have no successor in it, and the jobs that ended without a result since. Omits deleted jobs, those
+// with a purged lineage or start, and those with a partition that the sites no longer keep once a later job is done.
 [[nodiscard]] std::vector<std::string> list_retained_jobs(const CatalogState& state, const JobIndex& job_index);
 
 // Returns the newest few jobs of the lineage of `job_id`, without itself and the deleted ones.

@@ -1,5 +1,6 @@
 #include <thread>
 
+#include "catalog/commands/catalog_plans.h"
 #include "coordinator/testing/job_lifecycle_fixture.h"
 #include "relay/slice_store.h"
 
@@ -165,6 +166,17 @@ TEST_F(PlanLineageTest, JobOfASeriesReplacesItsPredecessorWhicheverSitesTheyExcl
     EXPECT_EQ(get_plan_source(job_id), previous_id);
     EXPECT_FALSE(has_file(job_id, previous_id));
   }
+}
+
+TEST_F(PlanLineageTest, RelayKeepsASingleJobsFilesOnlyWhileTheSitesKeepItsRows) {
+  cluster.ingest_rows("east/0", 5, "day");
+  const std::string single_id = run_job(make_parameters(4)).specification().job_id();
+  write_file(single_id, "rows");
+  cluster.drop_partition("east/0", "day", false);
+  const std::string night_id = run_night();
+  ASSERT_TRUE(has_file(single_id, "rows"));
+  catalog->commit_entry([&](const CatalogState& state) { return plan_job_release(state, single_id); });
+  EXPECT_FALSE(has_file(run_night(night_id), "rows"));
 }
 
 TEST_F(PlanLineageTest, UnreadableOldRecordNeitherFailsANightNorBlocksItsRelease) {
