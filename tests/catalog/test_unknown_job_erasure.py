@@ -32,7 +32,6 @@ def test_purge_lists_a_job_whose_job_store_is_absent(deployment):
     assert purge["affected_job_ids"] == [job_id]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a site keeps the labels of jobs that the log lacks")
 def test_purge_erases_the_ids_in_the_labels_of_a_job_that_the_log_lacks(deployment):
     table = make_table(30).append_column("shopper", pa.array([f"person-{index}" for index in range(30)]))
     deployment.ingest_rows("a", table, dataset="people", partition="day", id_column="shopper")
@@ -42,6 +41,9 @@ def test_purge_erases_the_ids_in_the_labels_of_a_job_that_the_log_lacks(deployme
     empty_disks(deployment, "relay", "main")
     for dataset in ("default", "people"):
         deployment.run_site_command("site-accept", "a", dataset=dataset, adopt="all")
+    for dataset in ("other", "people"):
+        deployment.ingest_rows("a", table[:5], dataset=dataset, partition="unlabeled", id_column="shopper")
+        deployment.run_site_command("drop-partition", "a", "unlabeled", dataset=dataset, purge=True)
+    assert has_stored_bytes(deployment.get_disk("a") / "labels", b"person-")
     deployment.run_site_command("drop-partition", "a", "day", dataset="people", purge=True)
-    deployment.run_site_command("site-collect", "a")
     assert not has_stored_bytes(deployment.get_disk("a"), b"person-")

@@ -130,6 +130,11 @@ void describe_synchronization(const CatalogState& state, const RequestContext& c
   for (const std::string& digest : list_dead_labels(state, context, listing)) reply.add_dead_label_job_digests(digest);
   if (!listing.is_locked()) return;
   const HolderRecord& holder = site.holders.at(context.holder);
+  for (const std::string& digest : listing.label_job_digests()) {
+    const JobPin* job = state.find_job_by_digest(digest);
+    if (holder.has_pending_purge() && (job == nullptr || job->dataset.empty()))
+      reply.add_unpinned_label_job_digests(digest);
+  }
   reply.set_has_unerased_disk(site.has_unerased_directory(holder, false));
   const bool needs_commit =
       reply.needs_repetition() || holder.needs_import || holder.has_pending_purge() || !disk.absent_copies.empty();

@@ -192,6 +192,19 @@ std::vector<std::string> LabelDirectory::list_job_digests() const {
   return digests;
 }
 
+std::vector<std::optional<proto::LabelHeader>> LabelDirectory::read_headers(std::string_view job_digest) const {
+  std::vector<std::optional<proto::LabelHeader>> headers;
+  for (const std::string& name : list_files(format_digest(job_digest) + '-')) {
+    try {
+      headers.push_back(LabelReader(file_system_, path_ / name, "").get_header());
+    } catch (const Error& error) {
+      if (error.get_code() == ErrorCode::kUnavailable) throw;
+      headers.emplace_back();
+    }
+  }
+  return headers;
+}
+
 void LabelDirectory::sync_entries() const {
   if (file_system_.has_directory(path_)) file_system_.sync_directory(path_);
 }

@@ -86,6 +86,9 @@ class LabelDirectory {
   // Returns compute_digest of the ID of each job that has a file, even one that is being written.
   [[nodiscard]] std::vector<std::string> list_job_digests() const;
 
+  // Returns one header for each file of one of list_job_digests. It is unset if the file has none, or a damaged one.
+  [[nodiscard]] std::vector<std::optional<proto::LabelHeader>> read_headers(std::string_view job_digest) const;
+
   void remove_labels(const std::string& job_id) const;
   // Removes the files of one of list_job_digests, and returns their number.
   std::size_t remove_files(std::string_view job_digest) const;  // NOLINT(modernize-use-nodiscard)

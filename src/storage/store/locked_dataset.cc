@@ -172,10 +172,25 @@ void LockedDataset::delete_dead_files() {
   }
   if (!reply_.dead_objects().empty()) context_.directory.sync_entries();
   const LabelDirectory labels = locate_label_directory(context_);
-  for (const std::string& digest : reply_.dead_label_job_digests()) {
-    report_.removed_file_count += labels.remove_files(digest);
+  std::vector<std::string> job_digests(std::from_range, reply_.dead_label_job_digests());
+  for (const std::string& digest : reply_.unpinned_label_job_digests()) {
+    const auto is_purged = [&](const auto& header) { return !header || may_have_purged_rows(*header); };
+    if (std::ranges::any_of(labels.read_headers(digest), is_purged)) job_digests.push_back(digest);
   }
-  if (!reply_.dead_label_job_digests().empty()) labels.sync_entries();
+  for (const std::string& digest : job_digests) report_.removed_file_count += labels.remove_files(digest);
+  if (!job_digests.empty()) labels.sync_entries();
+}
+
+bool LockedDataset::may_have_purged_rows(const proto::LabelHeader& labels) {
+  if (labels.dataset() != context_.dataset) return false;
+  std::set<std::string_view> live_digests;
+  for (const proto::LiveObject& live : reply_.live_objects()) {
+    if (const proto::ObjectHeader* header = find_header(live.object_id()))
+      live_digests.insert(header->entry().digest());
+  }
+  return !std::ranges::all_of(labels.partitions(), [&](const proto::Partition& partition) {
+    return live_digests.contains(partition.digest());
+  });
 }
 
 void LockedDataset::update_view(bool includes_watermark) {

@@ -91,6 +91,8 @@ class LockedDataset {
   void delete_refused_objects(const Error& error);
   void apply_reply(proto::CatalogReply reply, bool waits_for_confirmation);
   void delete_dead_files();
+  // See CatalogReply.unpinned_label_job_digests.
+  [[nodiscard]] bool may_have_purged_rows(const proto::LabelHeader& labels);
   void update_view(bool includes_watermark);
 
   const StoreContext& context_;
