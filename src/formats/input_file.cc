@@ -10,6 +10,7 @@
 
 #include "base/error.h"
 #include "base/object_uri.h"
+#include "formats/file_confinement.h"
 
 namespace coreset {
 namespace {
@@ -22,7 +23,8 @@ ErrorCode get_truncation_code() { return truncation_code; }
 
 void expect_unfinished_files() { truncation_code = ErrorCode::kUnavailable; }
 
-InputFile::InputFile(std::filesystem::path path) : path_(std::move(path)) {
+InputFile::InputFile(std::filesystem::path path, bool is_registered) : path_(std::move(path)) {
+  const std::filesystem::path resolved_path = is_registered ? path_ : resolve_confined_path(path_);
   if (is_object_uri(path_)) {
     object_ = get_object_store().open_object(path_);
     size_bytes_ = object_->get_size_bytes();
@@ -31,7 +33,9 @@ InputFile::InputFile(std::filesystem::path path) : path_(std::move(path)) {
   std::error_code error;
   size_bytes_ = std::filesystem::file_size(path_, error);
   check_argument(!error, "cannot open {} as a regular file: {}", path_.string(), error.message());
-  descriptor_ = FileDescriptor(check_system_call(::open(path_.c_str(), O_RDONLY | O_CLOEXEC), "open", path_));
+  descriptor_ = FileDescriptor(check_system_call(
+      is_registered ? ::open(path_.c_str(), O_RDONLY | O_CLOEXEC) : PinnedPath(resolved_path).open_file(O_RDONLY),
+      "open", path_));
 }
 
 void InputFile::read_bytes(std::uint64_t offset, std::span<std::byte> output) const {

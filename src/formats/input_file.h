@@ -23,7 +23,8 @@ void expect_unfinished_files();
 class InputFile {
  public:
   // Throws kInvalidArgument if `path` is missing or not a regular file, and kPermissionDenied if it is unreadable.
-  explicit InputFile(std::filesystem::path path);
+  // The confinement of the process does not apply to a registered file, whose rows are verified by their checksums.
+  explicit InputFile(std::filesystem::path path, bool is_registered = false);
 
   [[nodiscard]] std::uint64_t get_size_bytes() const { return size_bytes_; }
 

@@ -85,7 +85,7 @@ class NpyReader final : public ValidatingReader {
 }  // namespace
 
 std::unique_ptr<RowReader> open_npy_reader(const std::filesystem::path& path, const ReaderOptions& options) {
-  auto file = std::make_unique<InputFile>(path);
+  auto file = std::make_unique<InputFile>(path, options.is_ingested);
   const NpyHeader header = read_npy_header(*file, path);
   return open_array_reader(path, options, std::move(file), header);
 }

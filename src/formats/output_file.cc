@@ -61,9 +61,10 @@ void create_parent_directories(const fs::path& path) {
   std::error_code error;
   if (directory.empty() || fs::is_directory(directory, error)) return;
   create_parent_directories(directory);
-  fs::create_directory(directory, error);
+  const PinnedPath pinned(fs::absolute(directory));
+  fs::create_directory(pinned.get_path(), error);
   check_error_number(error.value(), "create", directory);
-  sync_parent_directory(fs::absolute(directory));
+  sync_parent_directory(pinned.get_path());
 }
 
 fs::path make_temporary_path(const fs::path& target_path) {
@@ -95,16 +96,17 @@ void copy_access_rights(const fs::path& replaced_path, const fs::path& path) {
   std::ignore = ::chown(path.c_str(), status.st_uid, static_cast<gid_t>(-1));
 }
 
-OutputFile::OutputFile(fs::path path, std::optional<fs::perms> permissions)
-    : path_(std::move(path)), target_path_(find_replaceable_target(path_)) {
-  if (target_path_.empty()) {
-    stream_ = std::fopen(path_.c_str(), "wbe");
+OutputFile::OutputFile(fs::path path, std::optional<fs::perms> permissions) : path_(std::move(path)) {
+  const fs::path replaceable_path = find_replaceable_target(path_);
+  target_ = PinnedPath(resolve_confined_path(replaceable_path.empty() ? path_ : replaceable_path));
+  if (replaceable_path.empty()) {
+    stream_ = ::fdopen(check_system_call(target_.open_file(O_WRONLY | O_TRUNC), "write", path_), "wb");
     check_success(stream_ != nullptr);
     return;
   }
   std::error_code error;
-  const mode_t initial_mode = permissions || fs::exists(target_path_, error) ? 0600 : 0666;
-  temporary_path_ = make_temporary_path(target_path_);
+  const mode_t initial_mode = permissions || fs::exists(target_.get_path(), error) ? 0600 : 0666;
+  temporary_path_ = make_temporary_path(target_.get_path());
   const int descriptor = check_system_call(
       ::open(temporary_path_.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, initial_mode), "write", path_);
   const boost::scope::scope_fail discard_on_failure([&] {
@@ -115,7 +117,7 @@ OutputFile::OutputFile(fs::path path, std::optional<fs::perms> permissions)
   if (permissions) {
     check_success(::fchmod(descriptor, static_cast<mode_t>(*permissions)) == 0);
   } else {
-    copy_access_rights(target_path_, temporary_path_);
+    copy_access_rights(target_.get_path(), pin_open_file(descriptor, temporary_path_));
   }
   stream_ = ::fdopen(descriptor, "wb");
   check_success(stream_ != nullptr);
@@ -136,8 +138,8 @@ void OutputFile::append_bytes(std::string_view bytes) {
 // then fail. Of two commits, at least one sees the other's file or its result. No lock could do that, since a frozen
 // host would keep it. Also removes what killed processes have left before their commits.
 void OutputFile::fence_other_commits() {
-  const fs::path directory = target_path_.parent_path();
-  const std::string prefix = make_temporary_prefix(target_path_);
+  const fs::path directory = target_.get_path().parent_path();
+  const std::string prefix = make_temporary_prefix(target_.get_path());
   const fs::path own_path = directory / (prefix + temporary_path_.filename().native());
   check_success(std::rename(temporary_path_.c_str(), own_path.c_str()) == 0);
   temporary_path_ = own_path;
@@ -166,14 +168,14 @@ void OutputFile::commit(Durability durability, const std::function<bool()>& shou
     fence_other_commits();
     if (!should_replace()) return;
   }
-  const bool is_renamed = std::rename(temporary_path_.c_str(), target_path_.c_str()) == 0;
+  const bool is_renamed = std::rename(temporary_path_.c_str(), target_.get_path().c_str()) == 0;
   if (!is_renamed && errno == ENOENT && should_replace) {
     throw Error(ErrorCode::kUnavailable, "cannot write {}: another command wrote it at the same time; repeat this one",
                 path_.string());
   }
   check_success(is_renamed);
   temporary_path_.clear();
-  if (durability == Durability::kSynced) sync_parent_directory(target_path_);
+  if (durability == Durability::kSynced) sync_parent_directory(target_.get_path());
 }
 
 void OutputFile::check_success(bool has_succeeded) const {

@@ -8,6 +8,7 @@
 #include <string_view>
 
 #include "base/file_descriptor.h"
+#include "formats/file_confinement.h"
 
 namespace coreset {
 
@@ -15,7 +16,8 @@ namespace coreset {
 // If this user may not set that group, the group gets no access. Throws like check_error_number.
 void copy_access_rights(const std::filesystem::path& replaced_path, const std::filesystem::path& path);
 
-// Creates the missing ancestors of `path` durably. Throws like check_error_number.
+// Creates the missing ancestors of `path` durably. In a confined process, `path` is a result of
+// resolve_confined_path. Throws like check_error_number.
 void create_parent_directories(const std::filesystem::path& path);
 
 // Returns a new, hidden name beside `target_path`. A commit to that path with `should_replace` removes the file or
@@ -52,7 +54,7 @@ class OutputFile {
   void check_success(bool has_succeeded) const;
 
   std::filesystem::path path_;
-  std::filesystem::path target_path_;
+  PinnedPath target_;
   std::filesystem::path temporary_path_;  // Empty after commit() and when `path_` is written directly.
   FileDescriptor temporary_lock_;
   std::FILE* stream_ = nullptr;

@@ -60,7 +60,7 @@ std::string suggest_formats(const InputFile& file, const VectorFormat& format) {
 class RowHeaderReader final : public ValidatingReader {
  public:
   RowHeaderReader(const std::filesystem::path& path, const VectorFormat& format, const ReaderOptions& options)
-      : ValidatingReader(path, options), file_(path), format_(format) {
+      : ValidatingReader(path, options), file_(path, options.is_ingested), format_(format) {
     if (file_.get_size_bytes() == 0) return;
     set_columns(file_.read_value<std::uint32_t>(0));
     // At some dimensions, one row of float32 is as long as several rows of bytes, whose headers it would take as
@@ -157,7 +157,7 @@ std::unique_ptr<RowReader> open_vector_file_reader(const std::filesystem::path& 
                                                    const ReaderOptions& options) {
   const VectorFormat& format = *find_format(extension);
   if (format.has_row_headers) return std::make_unique<RowHeaderReader>(path, format, options);
-  auto file = std::make_unique<InputFile>(path);
+  auto file = std::make_unique<InputFile>(path, options.is_ingested);
   const NpyHeader header = read_file_header(*file, path, format);
   return open_array_reader(path, options, std::move(file), header);
 }

@@ -3,12 +3,14 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <functional>
 #include <ranges>
 #include <set>
 
 #include "base/error.h"
 #include "base/file_descriptor.h"
 #include "base/object_uri.h"
+#include "formats/file_confinement.h"
 #include "formats/input_listing.h"
 #include "formats/input_tree.h"
 #include "formats/output_file.h"
@@ -95,6 +97,14 @@ class RootSet {
 
 }  // namespace
 
+void confine_to_input_roots(const NodeConfig& site) {
+  confine_files(std::bind_front(&RootSet::resolve_path, RootSet(site, "input_roots", site.input_roots)));
+}
+
+void confine_to_output_roots(const NodeConfig& site) {
+  confine_files(std::bind_front(&RootSet::resolve_path, RootSet(site, "output_roots", site.output_roots)));
+}
+
 fs::path resolve_input_path(const NodeConfig& site, std::string_view pattern) {
   const RootSet roots(site, "input_roots", site.input_roots);
   fs::path input_path = expand_pattern(site, pattern);
@@ -105,6 +115,7 @@ fs::path resolve_input_path(const NodeConfig& site, std::string_view pattern) {
     const bool is_new = visited_paths.insert(roots.resolve_path(path)).second;
     // An object store has no links.
     if (!is_new || is_object_uri(path) || !is_input_directory(path)) continue;
+    pending.push_back(path / "_metadata");
     const DirectoryListing listing = list_input_directory(path);
     pending.append_range(listing.directories);
     pending.append_range(listing.files);

@@ -11,6 +11,10 @@
 
 namespace coreset {
 
+// Both apply the roots to each file that this process opens from now on; see confine_files.
+void confine_to_input_roots(const NodeConfig& site);
+void confine_to_output_roots(const NodeConfig& site);
+
 // Also checks each entry that an ingest of the path would list. Keeps the links, since names come from them.
 [[nodiscard]] std::filesystem::path resolve_input_path(const NodeConfig& site, std::string_view pattern);
 // For one file, whose path is no pattern.

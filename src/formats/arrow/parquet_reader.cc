@@ -57,7 +57,7 @@ std::shared_ptr<const arrow::KeyValueMetadata> get_extension_metadata(const arro
 class ParquetReader final : public RecordBatchReader {
  public:
   ParquetReader(const std::filesystem::path& path, const ReaderOptions& options)
-      : RecordBatchReader(path, options), input_(std::make_shared<InputFile>(path)) {
+      : RecordBatchReader(path, options), input_(std::make_shared<InputFile>(path, options.is_ingested)) {
     if (!options.is_ingested) input_->record_block_checksums();
     ArrowSchema schema{};
     check_read_status(arrow::ExportSchema(*open_file(), &schema), path);
