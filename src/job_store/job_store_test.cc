@@ -8,6 +8,7 @@
 
 #include "base/runtime.h"
 #include "job_store/lease.h"
+#include "job_store/operation_table.h"
 #include "job_store/testing/error_matchers.h"
 #include "job_store/testing/job_store_fixture.h"
 
@@ -249,6 +250,17 @@ TEST_P(PostgresqlJobStoreTest, ExactlyOneOfConcurrentCoordinatorsLeadsANewStore)
     if (acquire_lease(*open_postgresql_database(new_store), std::to_string(index), 1h).epoch) ++leader_count;
   });
   EXPECT_EQ(leader_count, 1);
+}
+
+TEST_P(PostgresqlJobStoreTest, ConcurrentInsertsOfOperationsAllSucceed) {
+  constexpr std::size_t kOperationCount = 64;
+  OperationTable table(FencedDatabase(*database, store->get_epoch()));
+  run_concurrently(get_system_runtime(), kOperationCount, 8, [&](std::size_t index) {
+    proto::OperationRecord record;
+    record.set_operation_id(std::to_string(index));
+    table.insert_record(record, 0);
+  });
+  EXPECT_EQ(table.list_all_records().size(), kOperationCount);
 }
 
 TEST_P(PostgresqlJobStoreTest, LeaderPausedBeforeCommitCannotBlockTakeoverOrCommitLater) {

@@ -36,6 +36,9 @@ void OperationTable::create_table(Transaction& transaction) {
 void OperationTable::insert_record(const proto::OperationRecord& record, std::int64_t expiry_unix_ms) {
   const std::string value = record.SerializeAsString();
   const auto insert_row = [&](Transaction& transaction) {
+    // The lock of this single row serializes the choice of a sequence number.
+    transaction.execute_deferred(
+        fmt::format("SELECT version FROM schema_version {}", database_.get_dialect().exclusive_row_lock));
     transaction.execute_deferred("DELETE FROM operations WHERE finish_unix_ms > 0 AND finish_unix_ms < $1",
                                  {expiry_unix_ms});
     transaction.execute_deferred(
