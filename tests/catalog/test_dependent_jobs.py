@@ -38,3 +38,26 @@ def test_erasure_reaches_the_warm_starts_of_deleted_jobs(fleet, deleted_nights):
     assert purge_day() == [job_ids[1]]
     assert fleet.client.delete_job(job_ids[3]) == []
     assert purge_day() == []
+
+
+def test_warm_start_from_an_assign_job_reruns_after_both_sources_are_deleted(fleet):
+    fleet.ingest_everywhere(2000)
+    source_id = fleet.run_job(8)["job_id"]
+    assign_id = fleet.finish_job(fleet.client.assign_labels(source_id))["job_id"]
+    warm = fleet.run_job(8, warm_start_job_id=assign_id)
+    for job_id in (assign_id, source_id):
+        assert fleet.client.delete_job(job_id) == [warm["job_id"]]
+    rerun = fleet.client.wait_for_job(fleet.client.rerun_job(warm["job_id"])["job_id"])
+    assert rerun["result"]["digest"] == fleet.client.get_job(warm["job_id"])["result"]["digest"]
+    for job in fleet.client.list_jobs():
+        fleet.client.delete_job(job["job_id"])
+    wait_until(lambda: fleet.count_blobs(source_id) == 0)
+
+
+def test_recluster_job_keeps_its_rows_after_its_source_is_deleted(fleet):
+    fleet.ingest_everywhere(20, partition="1")
+    source_id = fleet.run_job(3)["job_id"]
+    recluster_id = fleet.finish_job(fleet.client.recluster_job(source_id, 2))["job_id"]
+    fleet.finish_operation(fleet.client.drop_partitions(["1"]))
+    fleet.client.delete_job(source_id)
+    assert fleet.finish_job(fleet.client.assign_labels(recluster_id))["total_weight"] == 60

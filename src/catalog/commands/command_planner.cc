@@ -225,6 +225,7 @@ void plan_first_attempt(const CatalogState& state, const CommandInput& input, pr
     if (input.command.has_table() && check_table_ingest(dataset, input, difference)) {
       *change.mutable_table() = input.command.table();
     }
+    check_keeps_later_commands(dataset, input, difference, find_earlier_operation_index(state, input));
     check_substitute_ingest(state, input, difference);
     check_adoption(input, difference);
     check_contents(dataset, input, difference);

@@ -1,6 +1,7 @@
 #include "catalog/commands/dataset_command_rules.h"
 
 #include <algorithm>
+#include <limits>
 #include <ranges>
 
 #include "base/error.h"
@@ -22,68 +23,81 @@ std::string describe_command(const proto::DatasetCommand& command) {
   }
 }
 
-// Whether the entry erases rows, or the settings that protect them.
+bool has_job_deletion(const proto::CatalogEntry& entry) {
+  return std::ranges::contains(entry.job_changes(), proto::JobChange::KIND_DELETE, &proto::JobChange::kind);
+}
+
+// Whether the entry erases rows, jobs, or the settings that protect rows.
 bool is_destructive(const proto::CatalogEntry& entry) {
-  return std::ranges::any_of(entry.dataset_changes(), &proto::DatasetChange::is_deletion) ||
+  return has_job_deletion(entry) || std::ranges::any_of(entry.dataset_changes(), &proto::DatasetChange::is_deletion) ||
          std::ranges::any_of(entry.site_changes(), [](const proto::SiteChange& change) {
            return !change.revoked_partitions().empty() || !change.purged_partitions().empty();
          });
 }
 
-// Whether the site's first version in `dataset` follows the entry at `index`.
-bool is_site_newer(const DatasetCatalog& dataset, const std::string& site_name, std::uint64_t index) {
-  const auto site = dataset.sites.find(site_name);
-  return site == dataset.sites.end() || site->second.version_commits.empty() ||
-         site->second.version_commits.front().index > index;
+bool changes_dataset(const proto::CatalogEntry& entry) {
+  return !entry.site_changes().empty() || !entry.dataset_changes().empty();
 }
 
-// `scope` has all datasets of the command. An earlier attempt has no record in those that were created after it.
-void check_not_superseded(const CatalogState& state, std::span<const std::string> scope,
-                          const proto::DatasetCommand& command, const CommandIdentity& identity,
-                          const proto::CatalogEntry& entry) {
-  const auto is_repeated = [&](const proto::DatasetCommand& earlier) {
+// Returns the index of the site's first commit since the dataset's last deletion, or the maximum.
+std::uint64_t find_join_index(const SiteState* site) {
+  if (site == nullptr || !site->has_commit()) return std::numeric_limits<std::uint64_t>::max();
+  return std::ranges::upper_bound(site->version_commits, site->deletion_version, {}, &VersionCommit::version)->index;
+}
+
+// Returns the index of the first entry with an attempt at the same command, or 0.
+std::uint64_t find_first_attempt_index(const CatalogState& state, const proto::DatasetCommand& command,
+                                       const CommandIdentity& identity, const proto::CatalogEntry& entry) {
+  const auto is_attempt = [&](const proto::DatasetCommand& earlier) {
     if (earlier.site() != command.site()) return false;
-    return identity.key.empty() ? earlier.kind() == command.kind() : earlier.key_checksum() == command.key_checksum();
+    if (!identity.key.empty()) return earlier.key_checksum() == command.key_checksum();
+    // The jobs that a deletion has kept may be deleted by a second one.
+    return earlier.kind() == command.kind() &&
+           (changes_dataset(entry) || earlier.deletes_jobs() || !earlier.deleted_job_ids().empty());
   };
-  const auto has_earlier_attempt = [&](const std::string& name) {
-    return std::ranges::any_of(state.get_dataset(name).commands, [&](const auto& earlier) {
-      return is_repeated(earlier.second) &&
-             (name == command.dataset() || (is_destructive(entry) && is_site_newer(state.get_dataset(command.dataset()),
-                                                                                   command.site(), earlier.first)));
-    });
-  };
-  if (identity.key.empty() && !is_destructive(entry)) return;
-  // `scope` omits the datasets that were deleted, which may have the only record of an earlier attempt.
-  const auto has_attempt_before_deletion = [&](const std::string& name) {
-    return has_earlier_attempt(name) &&
-           std::ranges::contains(state.get_dataset(name).commands | std::views::values,
-                                 proto::DatasetCommand::KIND_DELETE, &proto::DatasetCommand::kind);
-  };
-  if (std::ranges::none_of(scope, has_earlier_attempt) &&
-      (command.site().empty() ||
-       std::ranges::none_of(state.get_datasets() | std::views::keys, has_attempt_before_deletion))) {
-    return;
+  // An attempt at all datasets has no record in those that the site joined later.
+  const bool covers_all_datasets = !command.site().empty() && !identity.has_dataset;
+  const std::uint64_t join_index =
+      covers_all_datasets ? find_join_index(state.find_site(command.dataset(), command.site())) : 0;
+  std::uint64_t first_index = 0;
+  for (const auto& [name, dataset] : state.get_datasets()) {
+    for (const auto& [index, earlier] : dataset.commands) {
+      if ((name == command.dataset() || index < join_index) && is_attempt(earlier))
+        first_index = first_index == 0 ? index : std::min(first_index, index);
+    }
   }
-  throw Error(ErrorCode::kConflict,
-              "{}: {}, and repeating it would undo later commands; nothing was changed. If this is no late retry, pass "
-              "a new --key",
-              describe_command(command),
-              identity.key.empty() ? std::string("this command has succeeded before")
-                                   : fmt::format("key={:?} was used before", identity.key));
+  return first_index;
 }
 
-void check_not_concurrent(const DatasetCatalog& dataset, const proto::DatasetCommand& command, std::uint64_t base_index,
-                          const proto::CatalogEntry& entry) {
+// Whether an entry after `base_index` has changed a site that `entry` changes, or has a command on the same subject.
+bool has_later_change(const DatasetCatalog& dataset, const proto::DatasetCommand& command, std::uint64_t base_index,
+                      const proto::CatalogEntry& entry) {
   const auto has_later_version = [&](const proto::SiteChange& change) {
     const auto site = dataset.sites.find(change.site());
     return site != dataset.sites.end() && !site->second.version_commits.empty() &&
            site->second.version_commits.back().index > base_index;
   };
   const auto has_same_subject = [&](const auto& later) { return later.second.site() == command.site(); };
-  if (std::ranges::none_of(entry.site_changes(), has_later_version) &&
-      std::none_of(dataset.commands.upper_bound(base_index), dataset.commands.end(), has_same_subject)) {
-    return;
+  return std::ranges::any_of(entry.site_changes(), has_later_version) ||
+         std::any_of(dataset.commands.upper_bound(base_index), dataset.commands.end(), has_same_subject);
+}
+
+// A retry has the base of its first attempt, so it changes nothing that this attempt or a later command has changed.
+void check_not_late(const CatalogState& state, const proto::DatasetCommand& command, const CommandIdentity& identity,
+                    const proto::CatalogEntry& entry) {
+  if (!changes_dataset(entry) && !has_job_deletion(entry)) return;
+  const DatasetCatalog& dataset = state.get_dataset(command.dataset());
+  const std::uint64_t first_index =
+      !identity.key.empty() || is_destructive(entry) ? find_first_attempt_index(state, command, identity, entry) : 0;
+  if (first_index != 0 && has_later_change(dataset, command, first_index - 1, entry)) {
+    throw Error(ErrorCode::kConflict,
+                "{}: {}, and repeating it would undo later commands; nothing was changed. If this is no late retry, "
+                "pass a new --key",
+                describe_command(command),
+                identity.key.empty() ? std::string("this command has succeeded before")
+                                     : fmt::format("key={:?} was used before", identity.key));
   }
+  if (!identity.base_index || !has_later_change(dataset, command, *identity.base_index, entry)) return;
   throw Error(ErrorCode::kConflict,
               "{}: another command changed it while this one ran; nothing was changed. Check `coreset partitions`, and "
               "repeat the command",
@@ -111,11 +125,7 @@ proto::CatalogEntry plan_dataset_command(const CatalogState& state, proto::Datas
   command.set_command_id(identity.command_id);
   if (!identity.key.empty()) command.set_key_checksum(compute_checksum(identity.key));
   proto::CatalogEntry entry = plan_effects();
-  if (!entry.site_changes().empty() || !entry.dataset_changes().empty()) {
-    check_not_superseded(state, scope, command, identity, entry);
-    if (identity.base_index)
-      check_not_concurrent(state.get_dataset(command.dataset()), command, *identity.base_index, entry);
-  }
+  check_not_late(state, command, identity, entry);
   for (const proto::JobChange& change : entry.job_changes()) {
     if (change.kind() == proto::JobChange::KIND_DELETE) command.add_deleted_job_ids(change.job_id());
   }

@@ -18,6 +18,8 @@ struct CommandIdentity {
   std::string key;
   // The index of the log before the first attempt.
   std::optional<std::uint64_t> base_index;
+  // Whether a retirement or a return is limited to one dataset.
+  bool has_dataset = false;
 };
 
 // Returns null unless the command has been committed.

@@ -37,11 +37,23 @@ bool has_missing_rows(const CatalogState& state, const proto::OperationRecord& r
          std::ranges::any_of(command.repeated_partitions(), is_missing);
 }
 
+std::string compute_command_digest(proto::OperationParameters parameters) {
+  parameters.clear_site_timeout_seconds();
+  if (parameters.has_key()) {
+    parameters.clear_sites();
+    parameters.clear_excluded_sites();
+    parameters.clear_regions();
+    parameters.clear_excluded_regions();
+  }
+  return compute_digest(parameters.SerializeAsString());
+}
+
 }  // namespace
 
 proto::OperationRecord make_logged_record(proto::OperationRecord record) {
   const std::string dataset = record.parameters().dataset();
   record.set_parameters_digest(compute_digest(record.parameters().SerializeAsString()));
+  record.set_command_digest(compute_command_digest(record.parameters()));
   record.set_has_local_paths(
       !std::ranges::all_of(record.parameters().paths(), [](const std::string& path) { return is_object_uri(path); }));
   record.clear_parameters();

@@ -28,15 +28,28 @@ std::string describe_operation(const CommandInput& input) {
                      input.context.dataset, input.context.site);
 }
 
-// Whether a command that started after `base_index` has covered the name.
-bool is_touched(const SiteState& site, std::string_view name, std::uint64_t base_index) {
-  return std::max(get_name_state(site, name).touch_index, site.touch_all_index) > base_index ||
+// Whether a command that started after `base_index` has named the partition, or a bound that covers it.
+bool is_named(const SiteState& site, std::string_view name, std::uint64_t base_index) {
+  return get_name_state(site, name).touch_index > base_index ||
          std::any_of(site.touched_bounds.upper_bound(base_index), site.touched_bounds.end(),
                      [&](const auto& entry) { return is_dropped_before(name, entry.second); });
 }
 
+// Whether a deletion, a retirement or a replacement has covered all names of the site after `index`. The calls for
+// tables have their own order among themselves.
+bool has_later_removal(const DatasetCatalog& dataset, const CommandInput& input, std::uint64_t index) {
+  const auto is_removal = [&](const auto& entry) {
+    const proto::DatasetCommand& command = entry.second;
+    return command.kind() == proto::DatasetCommand::KIND_DELETE ||
+           (command.site() == input.context.site && command.kind() != proto::DatasetCommand::KIND_RETURN);
+  };
+  return (input.command.has_table() ? input.site.file_replacement_index : input.site.replacement_index) > index ||
+         std::any_of(dataset.commands.upper_bound(index), dataset.commands.end(), is_removal);
+}
+
 // A put that has a current partition's rows counts with that partition's digest, so that a retry whose rows were
-// exported in another order has the same fingerprint.
+// exported in another order has the same fingerprint. An append counts with its set of rows, since its digest depends
+// on a name that differs in each attempt.
 std::string compute_fingerprint(const CommandInput& input, const CommandDifference& difference,
                                 bool is_before_restatement) {
   const proto::Command& command = input.command;
@@ -47,7 +60,14 @@ std::string compute_fingerprint(const CommandInput& input, const CommandDifferen
     bytes += text;
   };
   for (const MatchedPut& put : difference.puts) {
-    append_text(command.is_append() ? get_append_target(put.put->partition().name()) : put.name);
+    if (command.is_append()) {
+      // An unnamed append that has one partition's rows is sent again under that name, which hides its target.
+      const bool may_be_renamed = put.effect == PutEffect::kCopy || put.effect == PutEffect::kRestatement;
+      append_text(may_be_renamed ? std::string_view() : get_append_target(put.put->partition().name()));
+      append_text(put.put->partition().row_set_hash());
+      continue;
+    }
+    append_text(put.name);
     const bool uses_match = put.matches.size() == 1 && (!put.adds_partition() || is_before_restatement) &&
                             may_have_same_rows(put.matches.front()->description, put.put->partition());
     append_text(uses_match ? put.matches.front()->description.digest() : put.put->partition().digest());
@@ -242,7 +262,7 @@ void check_not_late(const CommandInput& input, const CommandDifference& differen
                 describe_operation(input), command.if_version(), site.version);
   }
   for (const std::string_view name : list_changed_names(difference)) {
-    if (is_touched(site, name, command.base_index())) {
+    if (site.touch_all_index > command.base_index() || is_named(site, name, command.base_index())) {
       throw Error(ErrorCode::kConflict,
                   "{}: another command named partition={} while this one ran; nothing was changed. Check `coreset "
                   "partitions`, and repeat the command",
@@ -262,6 +282,39 @@ void check_not_late(const CommandInput& input, const CommandDifference& differen
                 "rows that must stay erased, pass --if-version {}",
                 describe_operation(input), put->name, site.version);
   }
+}
+
+void check_keeps_later_commands(const DatasetCatalog& dataset, const CommandInput& input,
+                                const CommandDifference& difference, std::uint64_t first_index) {
+  if (first_index == 0) return;
+  const bool covers_all_names = has_later_removal(dataset, input, first_index);
+  const auto check_name = [&](const std::string& name, bool is_added_later) {
+    if (!is_added_later && !covers_all_names && !is_named(input.site, name, first_index)) return;
+    throw Error(ErrorCode::kConflict, "{}: a later command on partition={} has superseded this {}; {}",
+                describe_operation(input), name, input.command.has_table() ? "call" : "one",
+                input.command.has_table() ? "nothing was changed. If this is no late retry, pass a new key"
+                                          : describe_remedy(input, difference));
+  };
+  // A command may have started before the first attempt, and committed after it.
+  const auto& commits = input.site.version_commits;
+  const auto later_commit = std::ranges::upper_bound(commits, first_index, {}, &VersionCommit::index);
+  for (const PartitionState* removed : difference.removed_partitions) {
+    const proto::CatalogPartition& stored = removed->description;
+    check_name(stored.name(), stored.table_id().empty() && stored.row_count() > 0 && later_commit != commits.end() &&
+                                  stored.added_version() >= later_commit->version);
+  }
+  for (const MatchedPut& put : difference.puts) {
+    if (put.effect == PutEffect::kAddition) check_name(put.name, false);
+  }
+}
+
+std::uint64_t find_earlier_operation_index(const CatalogState& state, const CommandInput& input) {
+  const proto::OperationRecord* operation = state.get_operations().find_record(input.command.operation_id());
+  // An ingest without a key is identified by its rows, which its parameters do not tell.
+  const bool is_identified = input.key_checksum == 0 ? input.is_drop() : input.has_new_key();
+  if (operation == nullptr || !is_identified || input.command.has_table()) return 0;
+  const std::uint64_t first_index = state.get_operations().find_first_attempt_index(*operation);
+  return first_index < operation->base_index() ? first_index : 0;
 }
 
 }  // namespace coreset

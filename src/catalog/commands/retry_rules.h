@@ -4,6 +4,7 @@
 #include <string>
 
 #include "catalog/commands/command_difference.h"
+#include "catalog/state/catalog_state.h"
 
 namespace coreset {
 
@@ -16,5 +17,14 @@ namespace coreset {
 // Throws kConflict if the command would return removed or purged rows, or change a name that was touched after its
 // base.
 void check_not_late(const CommandInput& input, const CommandDifference& difference);
+
+// A command for several sites counts from its first attempt on, also at a site that has no record of it. Throws
+// kConflict if it would add or remove a partition whose name another command has covered after `first_index`, unless
+// that is 0.
+void check_keeps_later_commands(const DatasetCatalog& dataset, const CommandInput& input,
+                                const CommandDifference& difference, std::uint64_t first_index);
+
+// Returns the base of the earlier operation that the command repeats at a site without a record of its key, or 0.
+[[nodiscard]] std::uint64_t find_earlier_operation_index(const CatalogState& state, const CommandInput& input);
 
 }  // namespace coreset

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "catalog/commands/retry_rules.h"
 
 namespace coreset {
 namespace {
@@ -26,50 +27,6 @@ bool is_superseded(const DatasetCatalog& dataset, const CommandInput& input) {
     return has_earlier_snapshot(table, record->ingest) ||
            (first_index != 0 && record->first_index > first_index && !has_earlier_snapshot(record->ingest, table));
   });
-}
-
-// Whether a deletion, a retirement or a replacement has removed the site's rows after `first_index`.
-bool has_later_removal(const DatasetCatalog& dataset, const CommandInput& input, std::uint64_t first_index) {
-  const auto is_removal = [&](const auto& entry) {
-    const proto::DatasetCommand& command = entry.second;
-    return command.kind() == proto::DatasetCommand::KIND_DELETE ||
-           (command.site() == input.context.site && command.kind() != proto::DatasetCommand::KIND_RETURN);
-  };
-  if (std::any_of(dataset.commands.upper_bound(first_index), dataset.commands.end(), is_removal)) return true;
-  // touch_all_index is also set by a site's return, which removes no rows, and by table calls, which is_superseded
-  // orders.
-  return input.site.touch_all_index >
-             std::max(first_index, dataset.table_history.find_last_index(input.context.site)) &&
-         !dataset.commands.contains(input.site.touch_all_index);
-}
-
-// A call counts from its first commit on, also at a site that it did not reach and where its key is therefore new.
-// Other calls are left to is_superseded: as replacements, they set no name's touch_index.
-void check_keeps_later_commands(const DatasetCatalog& dataset, const CommandInput& input,
-                                const CommandDifference& difference) {
-  const std::uint64_t first_index =
-      dataset.table_history.find_first_index(input.context.site, input.command.table().selection());
-  // With if_version, the caller says which commands it knows, and check_not_late refuses later ones.
-  if (first_index == 0 || input.command.has_if_version()) return;
-  const auto& commits = input.site.version_commits;
-  const auto later_commit = std::ranges::upper_bound(commits, first_index, {}, &VersionCommit::index);
-  const auto check_name = [&](const std::string& name, bool has_later_change) {
-    const auto state = input.site.names.find(name);
-    if (!has_later_change && (state == input.site.names.end() || state->second.touch_index <= first_index)) return;
-    throw Error(ErrorCode::kConflict,
-                "cannot ingest table_id={} into dataset={:?} at site={}: a later command on partition={} has "
-                "superseded this call; nothing was changed. If this is no late retry, pass a new key",
-                input.command.table().table_id(), input.context.dataset, input.context.site, name);
-  };
-  for (const PartitionState* removed : difference.removed_partitions) {
-    const proto::CatalogPartition& stored = removed->description;
-    check_name(stored.name(), stored.table_id().empty() && stored.row_count() > 0 && later_commit != commits.end() &&
-                                  stored.added_version() >= later_commit->version);
-  }
-  const bool is_removed_later = has_later_removal(dataset, input, first_index);
-  for (const MatchedPut& put : difference.puts) {
-    if (put.effect == PutEffect::kAddition) check_name(put.name, is_removed_later);
-  }
 }
 
 // A new object of equal rows is an effect too, since it may register files that the table has since dropped.
@@ -124,7 +81,12 @@ bool check_table_ingest(const DatasetCatalog& dataset, const CommandInput& input
                 input.command.table().table_id(), input.context.dataset, input.context.site);
   }
   if (!input.command.replaces_other_rows()) check_has_only_table_rows(input);
-  check_keeps_later_commands(dataset, input, difference);
+  // With if_version, the caller says which commands it knows, and check_not_late refuses later ones.
+  if (!input.command.has_if_version()) {
+    check_keeps_later_commands(
+        dataset, input, difference,
+        dataset.table_history.find_first_index(input.context.site, input.command.table().selection()));
+  }
   check_rows_are_not_elsewhere(dataset, input);
   return true;
 }

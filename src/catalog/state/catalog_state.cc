@@ -89,6 +89,7 @@ void CatalogState::apply_job_change(const proto::JobChange& change) {
     for (const JobPin::Selection& selection : job.selections) release_selection(job, selection);
     job.is_released = true;
     if (change.has_end()) job.end = change.end();
+    if (change.end().revokes_result()) job.has_result = false;
     if (change.kind() == proto::JobChange::KIND_DELETE && !job.is_deleted) {
       job.is_deleted = true;
       deleted_jobs_.push_back(&job);

@@ -51,7 +51,18 @@ void OperationHistory::apply_change(std::uint64_t index, const proto::OperationC
 }
 
 void OperationHistory::apply_command(const SiteState& site, const proto::CommandRecord& command) {
-  set_committed_command(site, command, get_mutable_site(get_mutable_record(command.operation_id()), site.name));
+  proto::OperationRecord& record = get_mutable_record(command.operation_id());
+  set_committed_command(site, command, get_mutable_site(record, site.name));
+  const std::string& digest = record.command_digest().empty() ? record.parameters_digest() : record.command_digest();
+  first_attempt_indexes_.try_emplace(digest, record.base_index());
+}
+
+std::uint64_t OperationHistory::find_first_attempt_index(const proto::OperationRecord& record) const {
+  for (const std::string& digest : {record.parameters_digest(), record.command_digest()}) {
+    if (const auto entry = first_attempt_indexes_.find(digest); entry != first_attempt_indexes_.end())
+      return entry->second;
+  }
+  return 0;
 }
 
 const proto::OperationRecord* OperationHistory::find_record(std::string_view operation_id) const {

@@ -39,6 +39,9 @@ class OperationHistory {
   // These return null if there is none. A key belongs to the last operation that had it.
   [[nodiscard]] const proto::OperationRecord* find_record(std::string_view operation_id) const;
   [[nodiscard]] const proto::OperationRecord* find_record_by_key(std::string_view idempotency_key) const;
+  // Returns the base_index of the first operation that had the command of `record` and committed at any site, or 0.
+  // Unlike the records, it does not expire.
+  [[nodiscard]] std::uint64_t find_first_attempt_index(const proto::OperationRecord& record) const;
   // In the order of their starts. Empty only if no operation has ever started.
   [[nodiscard]] const std::map<std::uint64_t, proto::OperationRecord>& get_records() const { return records_; }
   [[nodiscard]] const std::set<std::string, std::less<>>& get_running_ids() const { return running_ids_; }
@@ -55,6 +58,8 @@ class OperationHistory {
   SequenceIndex sequences_by_id_;
   SequenceIndex sequences_by_key_;
   std::set<std::string, std::less<>> running_ids_;
+  // By command_digest, or by parameters_digest for an operation without one.
+  std::map<std::string, std::uint64_t, std::less<>> first_attempt_indexes_;
 };
 
 }  // namespace coreset

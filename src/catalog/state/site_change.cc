@@ -91,6 +91,14 @@ void apply_table(std::uint64_t index, const proto::TableIngest& table, DatasetCa
   dataset.table_history.add_ingest(index, site.name, table);
 }
 
+void apply_schema(std::uint64_t index, const proto::DatasetSchema& schema, SiteState& site) {
+  site.former_schemas.emplace(index, std::exchange(site.schema, schema));
+  std::uint64_t first_pin_index = index;
+  for (const auto& [runs, indexes] : site.pins) first_pin_index = std::min(first_pin_index, *indexes.begin());
+  site.former_schemas.erase(site.former_schemas.begin(), site.former_schemas.upper_bound(first_pin_index));
+  if (has_column_names(schema)) site.column_name_checksums.insert(compute_column_name_checksum(schema));
+}
+
 void apply_names(std::uint64_t index, const proto::SiteChange& change, SiteState& site) {
   const std::uint64_t start_index = change.has_command() ? std::min(change.command().base_index() + 1, index) : index;
   for (const std::string& name : change.touched_names()) {
@@ -102,6 +110,8 @@ void apply_names(std::uint64_t index, const proto::SiteChange& change, SiteState
   }
   if (!change.touched_before().empty()) site.touched_bounds.emplace(start_index, change.touched_before());
   if (!change.touches_all_names()) return;
+  if (change.has_command()) site.replacement_index = index;
+  if (change.has_command() && !change.has_table()) site.file_replacement_index = index;
   site.touch_all_index = std::max(site.touch_all_index, start_index);
   site.touch_all_version = std::max(site.touch_all_version, change.version());
 }
@@ -217,10 +227,7 @@ void apply_site_change(std::uint64_t index, const proto::SiteChange& change, std
   if (change.has_unlisted_version()) site.unlisted_version = change.unlisted_version();
   if (change.has_is_retired()) site.is_retired = change.is_retired();
   if (!change.region().empty()) site.region = change.region();
-  if (change.has_schema()) {
-    site.schema = change.schema();
-    if (has_column_names(site.schema)) site.column_name_checksums.insert(compute_column_name_checksum(site.schema));
-  }
+  if (change.has_schema()) apply_schema(index, change.schema(), site);
   if (change.version() > site.version) {
     site.version = change.version();
     site.commit_unix_ms = change.commit_unix_ms();

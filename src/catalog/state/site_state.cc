@@ -28,6 +28,13 @@ proto::CatalogPartition describe_with_files(const PartitionState& partition) {
   return description;
 }
 
+const proto::DatasetSchema& SiteState::get_schema(std::uint64_t version_number) const {
+  const auto next_commit = std::ranges::upper_bound(version_commits, version_number, {}, &VersionCommit::version);
+  if (next_commit == version_commits.end()) return schema;
+  const auto former = former_schemas.lower_bound(next_commit->index);
+  return former == former_schemas.end() ? schema : former->second;
+}
+
 const PartitionState& SiteState::get_partition(PartitionNumber number) const {
   check_argument(number >= 1 && number <= partitions.size(),
                  "site={} of dataset={} has no partition_number={}, expected 1 to {}", name, dataset, number,

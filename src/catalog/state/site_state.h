@@ -141,6 +141,8 @@ struct SiteState {
   // See SiteChange. Empty if the dataset has never had a copy_count.
   std::string region;
   proto::DatasetSchema schema;
+  // The earlier schemas that an unreleased pin may have, by the index of the entry that replaced each.
+  std::map<std::uint64_t, proto::DatasetSchema> former_schemas;
   // Of the current partitions.
   std::uint64_t row_count = 0;
   // The last ingest of a table.
@@ -158,6 +160,9 @@ struct SiteState {
   // Like NameState's touch_index and change_version, for each --replace and retirement.
   std::uint64_t touch_all_index = 0;
   std::uint64_t touch_all_version = 0;
+  // Of the last replacement that was no table's, and of the last one of any kind.
+  std::uint64_t file_replacement_index = 0;
+  std::uint64_t replacement_index = 0;
   // The bound of each drop with --before, by its touch_index.
   std::multimap<std::uint64_t, std::string> touched_bounds;
   std::unordered_map<std::string, proto::CommandRecord> commands;  // By command_id.
@@ -168,6 +173,8 @@ struct SiteState {
   // False before the first commit, and between a deletion and the next one.
   [[nodiscard]] bool has_commit() const { return version > deletion_version; }
 
+  // `version_number` is the current version, or that of an unreleased pin.
+  [[nodiscard]] const proto::DatasetSchema& get_schema(std::uint64_t version_number) const;
   // Throws kInvalidArgument for an unknown number.
   [[nodiscard]] const PartitionState& get_partition(PartitionNumber number) const;
   // Returns null if the site has no current partition of that name.

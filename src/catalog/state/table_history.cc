@@ -13,7 +13,6 @@ std::string_view get_scope(std::string_view site, const proto::TableSelection& s
 }  // namespace
 
 void TableHistory::add_ingest(std::uint64_t index, std::string_view site, const proto::TableIngest& ingest) {
-  last_indexes_[std::string(site)] = index;
   const proto::TableSelection& selection = ingest.selection();
   std::vector<Record>& records = records_[std::string(get_scope(site, selection))];
   const auto is_same_ingest = [&](const Record& record) {
@@ -32,11 +31,6 @@ std::uint64_t TableHistory::find_first_index(std::string_view site, const proto:
     if (record.ingest.selection().digest() == selection.digest()) return record.first_index;
   }
   return 0;
-}
-
-std::uint64_t TableHistory::find_last_index(std::string_view site) const {
-  const auto entry = last_indexes_.find(site);
-  return entry == last_indexes_.end() ? 0 : entry->second;
 }
 
 std::vector<const TableHistory::Record*> TableHistory::list_records(std::string_view site) const {

@@ -24,15 +24,12 @@ class TableHistory {
 
   // Returns 0 if no command of that selection has committed. `site` is one of its sites.
   [[nodiscard]] std::uint64_t find_first_index(std::string_view site, const proto::TableSelection& selection) const;
-  // Returns the index of the last ingest that committed at `site`, or 0.
-  [[nodiscard]] std::uint64_t find_last_index(std::string_view site) const;
   // Returns the ingests that cover `site`. The pointers are valid until the next add_ingest.
   [[nodiscard]] std::vector<const Record*> list_records(std::string_view site) const;
 
  private:
   // By their constant site, or by the empty name if they span sites.
   std::map<std::string, std::vector<Record>, std::less<>> records_;
-  std::map<std::string, std::uint64_t, std::less<>> last_indexes_;
 };
 
 }  // namespace coreset

@@ -161,7 +161,7 @@ proto::DatasetSchema select_schema(const DatasetCatalog& catalog, const proto::V
   proto::DatasetSchema schema;
   for (const proto::SiteVersion& version : versions.versions()) {
     if (version.row_count() == 0) continue;
-    proto::DatasetSchema other = catalog.sites.at(version.site()).schema;
+    proto::DatasetSchema other = catalog.sites.at(version.site()).get_schema(version.version());
     if (schema.feature_names().empty()) std::swap(schema, other);
     if (other.dimension() > 0) merge_source_formats(other, schema);
   }

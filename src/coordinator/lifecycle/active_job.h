@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -57,6 +58,8 @@ struct ActiveJob {
   // Set before the end is sent to the catalog. The job then takes no other final state. Guarded by JobLifecycle's lock
   // of writes.
   std::optional<Ending> ending;
+  // Set when this leader plans the first entry with the job's has_result. No earlier leader has then made it done.
+  std::atomic<bool> has_first_result = false;
 
   // The lock of JobLifecycle::lock_active_jobs guards these fields.
   proto::JobRecord record;

@@ -229,11 +229,11 @@ DatasetDeletion CatalogOperations::delete_dataset(const std::string& dataset, bo
     entry.MergeFrom(plan_dataset_deletion(state, dataset, runtime_.get_unix_time().count()));
     return entry;
   };
+  proto::DatasetCommand command = make_dataset_command(proto::DatasetCommand::KIND_DELETE, dataset);
+  command.set_deletes_jobs(should_delete_jobs);
   DatasetDeletion deletion;
   catalog_.commit_entry([&](const CatalogState& state) {
-    proto::CatalogEntry entry =
-        plan_dataset_command(state, make_dataset_command(proto::DatasetCommand::KIND_DELETE, dataset), identity,
-                             [&] { return plan_effects(state); });
+    proto::CatalogEntry entry = plan_dataset_command(state, command, identity, [&] { return plan_effects(state); });
     const proto::DatasetCommand* earlier = find_dataset_command(state.get_dataset(dataset), identity);
     deletion.deleted_job_ids.assign_range(
         (earlier != nullptr ? *earlier : entry.dataset_commands(0)).deleted_job_ids());
@@ -304,7 +304,7 @@ void CatalogOperations::release_expired_jobs() {
     return finish_unix_times_.at(job_id) > expiry_unix_time;
   });
   if (job_ids.empty()) return;
-  release_pins(jobs_.context, job_ids, plan_job_release);
+  release_pins(jobs_.context, job_ids, false);
   for (const std::string& job_id : job_ids) finish_unix_times_.erase(job_id);
 }
 

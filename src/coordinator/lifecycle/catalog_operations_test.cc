@@ -255,6 +255,17 @@ TEST_F(CatalogOperationsTest, NoJobIsAcceptedWhileThePinOfItsSourceIsBeingReleas
   EXPECT_NO_THROW(jobs->submitter.rerun_job(job_id, ""));
 }
 
+TEST_F(CatalogOperationsTest, NoJobIsAcceptedWhileTheDeletionOfItsSourceMayStillCommit) {
+  const std::string other_id = run_job().specification().job_id();
+  const std::string job_id = run_job().specification().job_id();
+  log.set_quorum(false);
+  EXPECT_THAT([&] { jobs->deleter.delete_job(job_id); }, throws_error(ErrorCode::kUnavailable));
+  EXPECT_THAT([&] { jobs->submitter.rerun_job(job_id, ""); }, throws_error(ErrorCode::kUnavailable));
+  EXPECT_NO_THROW(jobs->submitter.rerun_job(other_id, ""));
+  log.set_quorum(true);
+  EXPECT_THAT([&] { jobs->submitter.rerun_job(job_id, ""); }, throws_error(ErrorCode::kNotFound, "was deleted"));
+}
+
 TEST_F(CatalogOperationsTest, JobOfAnotherJobStoreDoesNotFollowLaterJobsOfItsSeries) {
   const std::string earlier_id = submit_series_job();
   back_up_store();
@@ -277,6 +288,47 @@ TEST_F(CatalogOperationsTest, SeriesContinuesAfterARestoreThatLostOnlyACancelled
   jobs->lifecycle.cancel_job(cancelled_id);
   restore_store();
   EXPECT_EQ(get_start_job_id(jobs->lifecycle.get_job(submit_series_job())), done_id);
+}
+
+TEST_F(CatalogOperationsTest, SeriesContinuesAfterAJobThatTimedOutWhileItCommittedItsResult) {
+  const std::string done_id = submit_series_job();
+  run_jobs();
+  const std::string job_id = submit_series_job();
+  jobs->scheduler.advance_job(job_id);
+  log.set_quorum(false);
+  jobs->scheduler.advance_job(job_id);
+  EXPECT_THAT(jobs->lifecycle.get_job(job_id).error_message(), HasSubstr("site_timeout_seconds=20: catalog"));
+  log.set_quorum(true);
+  restart_coordinator();
+  EXPECT_EQ(get_start_job_id(jobs->lifecycle.get_job(submit_series_job())), done_id);
+}
+
+TEST_F(CatalogOperationsTest, SeriesContinuesAfterAJobThatWasCancelledJustBeforeItWasDone) {
+  const std::string done_id = submit_series_job();
+  run_jobs();
+  const std::string job_id = submit_series_job();
+  jobs->scheduler.advance_job(job_id);
+  log.after_next_wait = [&] {
+    ASSERT_TRUE(catalog->read_state()->find_job(job_id)->has_result);
+    jobs->lifecycle.cancel_job(job_id);
+  };
+  run_jobs();
+  ASSERT_EQ(get_state(job_id), "cancelled");
+  EXPECT_EQ(get_start_job_id(jobs->lifecycle.get_job(submit_series_job())), done_id);
+}
+
+TEST_F(CatalogOperationsTest, ReclusterJobsInheritThePinOfADeletedJobUntilTheirRetentionEnds) {
+  config.limits.retention_days = 1;
+  std::string job_id = run_job().specification().job_id();
+  for (int generation = 0; generation < 2; ++generation) {
+    const proto::JobRecord recluster = jobs->submitter.submit_recluster_job(job_id, {.k = 2}, "");
+    run_jobs();
+    jobs->deleter.delete_job(std::exchange(job_id, recluster.specification().job_id()));
+    EXPECT_EQ(count_pins(), 1);
+  }
+  runtime.sleep_for(std::chrono::days(2), {});
+  operations->release_expired_jobs();
+  EXPECT_EQ(count_pins(), 0);
 }
 
 TEST_F(CatalogOperationsTest, NotifierRepeatsItsCallUntilTheHolderHasConfirmed) {

@@ -8,7 +8,6 @@
 #include <set>
 
 #include "api/job_json.h"
-#include "catalog/commands/catalog_plans.h"
 #include "coordinator/lifecycle/job_dependents.h"
 #include "coordinator/lifecycle/job_pinning.h"
 #include "coordinator/lifecycle/job_series.h"
@@ -36,7 +35,7 @@ std::vector<std::string> JobDeleter::delete_job(const std::string& job_id) {
     throw Error(ErrorCode::kConflict, "cannot delete job_id={}: state={}, expected a final state; cancel it first",
                 job_id, get_state_name(state));
   }
-  release_pins(leader_, {job_id}, plan_job_deletion);
+  release_pins(leader_, {job_id}, true);
   const std::scoped_lock lock(mutex_);
   const boost::scope::scope_fail repeat_purge([&] { needs_purge_ = true; });
   apply_deletions_locked();

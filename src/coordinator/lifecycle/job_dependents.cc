@@ -24,6 +24,12 @@ std::map<std::string, JobDependents> find_dependents_of_deleted_jobs(const JobIn
     if (const JobSummary* source = job_index.find_job(job.coreset_source_job_id)) {
       needed_job_ids.insert(source->coreset_job_id);
     }
+    // A warm start from an assign job reads the result of the job that has solved for its centers.
+    for (const JobSummary* start = job_index.find_job(job.start_job_id);
+         start != nullptr && start->is_assign && needed_job_ids.contains(start->job_id);
+         start = job_index.find_job(start->coreset_source_job_id)) {
+      needed_job_ids.insert(start->coreset_source_job_id);
+    }
     needed_job_ids.erase("");
     for (const std::string& needed_job_id : needed_job_ids) {
       dependent_indexes[needed_job_id].insert_range(indexes);

@@ -31,6 +31,7 @@ JobSummary summarize_job(const proto::JobRecord& record) {
                  .finish_unix_time = Milliseconds(record.finish_unix_ms()),
                  .expiry_unix_time = compute_expiry_time(record),
                  .state = record.state(),
+                 .is_assign = parameters.kind() == proto::JOB_KIND_ASSIGN,
                  .is_deleted = record.is_deleted(),
                  .is_purged = record.has_purge_unix_ms(),
                  .has_versions = record.has_versions(),

@@ -20,6 +20,7 @@ struct JobSummary {
   Milliseconds finish_unix_time{};
   Milliseconds expiry_unix_time{};
   proto::JobState state = proto::JOB_STATE_PINNING;
+  bool is_assign = false;
   bool is_deleted = false;
   bool is_purged = false;
   bool has_versions = false;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <boost/scope/scope_exit.hpp>
+#include <boost/scope/scope_fail.hpp>
 
 #include "api/job_json.h"
 #include "catalog/commands/catalog_plans.h"
@@ -39,6 +40,14 @@ void check_same_request(const proto::JobRecord& stored, const proto::JobRecord& 
   throw Error(ErrorCode::kConflict, "idempotency_key={} belongs to job_id={}, which {}; use another key",
               request.idempotency_key(), stored.specification().job_id(),
               stored.is_deleted() ? "was deleted" : "has other parameters");
+}
+
+// Counts the elements of `job_ids` whose pins may keep the rows of a job with fixed versions.
+std::size_t count_sources(const std::multiset<std::string>& job_ids, const proto::JobRecord& record) {
+  if (!record.has_fixed_versions()) return 0;
+  // A recluster job may have inherited the pin of its deleted source.
+  return job_ids.count(record.source_pin_job_id()) +
+         (record.has_original() ? 0 : job_ids.count(record.specification().parameters().source_job_id()));
 }
 
 }  // namespace
@@ -131,6 +140,9 @@ proto::JobRecord JobLifecycle::insert_job(proto::JobRecord record, const std::st
                                           const RecordUpdate& check_new_job) {
   if (!idempotency_key.empty()) validate_name("idempotency_key", idempotency_key);
   record.set_idempotency_key(idempotency_key);
+  // The entry of a failed release may still commit, and check_new_job reads only committed entries.
+  const std::size_t failure_count = count_sources(*failed_release_job_ids_.lock(), record);
+  if (failure_count > 0) catalog_.commit_entry([](const CatalogState&) { return proto::CatalogEntry(); });
   const std::scoped_lock lock(write_mutex_);
   load_jobs_locked();
   const auto earlier = idempotency_key.empty() ? std::nullopt : store_.find_job_by_key(idempotency_key);
@@ -139,7 +151,8 @@ proto::JobRecord JobLifecycle::insert_job(proto::JobRecord record, const std::st
     return write_record([&] { return *earlier; });
   }
   check_new_job(record);
-  if (releasing_job_ids_.lock()->contains(record.source_pin_job_id())) {
+  const bool is_releasing = count_sources(*releasing_job_ids_.lock(), record) > 0;
+  if (is_releasing || count_sources(*failed_release_job_ids_.lock(), record) > failure_count) {
     throw Error(ErrorCode::kUnavailable, "the pin of job_id={} is being released; repeat the request",
                 record.source_pin_job_id());
   }
@@ -228,8 +241,14 @@ void JobLifecycle::end_job(const std::string& job_id, const proto::JobEnd& end) 
   update_job(job_id, [&](proto::JobRecord& stored) { store_ending(*job, stored); });
 }
 
-void JobLifecycle::commit_job_end(const std::string& job_id, const proto::JobEnd& end) {
-  const auto plan_end = [&](const CatalogState& state) { return plan_job_end(state, job_id, end); };
+void JobLifecycle::commit_job_end(const std::string& job_id, proto::JobEnd end) {
+  std::unique_lock lock(mutex_);
+  const std::shared_ptr<const ActiveJob> job = jobs_.contains(job_id) ? jobs_.at(job_id) : nullptr;
+  lock.unlock();
+  const auto plan_end = [&](const CatalogState& state) {
+    end.set_revokes_result(job != nullptr && job->has_first_result);
+    return plan_job_end(state, job_id, end);
+  };
   if (const bool is_committed = plan_end(*catalog_.read_state()).job_changes().empty(); is_committed) return;
   catalog_.commit_entry(plan_end);
 }
@@ -241,7 +260,7 @@ void JobLifecycle::commit_job_end(const proto::JobRecord& record) {
   end.set_finish_unix_ms(record.finish_unix_ms());
   end.set_error_code(record.error_code());
   end.set_error_message(record.error_message());
-  commit_job_end(record.specification().job_id(), end);
+  commit_job_end(record.specification().job_id(), std::move(end));
 }
 
 void JobLifecycle::apply_job_ends() {
@@ -302,13 +321,14 @@ void JobLifecycle::run_pin_release(const std::vector<std::string>& job_ids,
     const auto releasing_job_ids = releasing_job_ids_.lock();
     for (const std::string& job_id : job_ids) releasing_job_ids->erase(releasing_job_ids->find(job_id));
   });
+  const boost::scope::scope_fail record_failure([&] { failed_release_job_ids_.lock()->insert_range(job_ids); });
   std::vector<proto::JobRecord> records;
   {
     // Waits for an insert that has passed its check.
     const std::scoped_lock lock(write_mutex_);
     load_jobs_locked();
     for (const auto& job : list_unfinished_jobs()) {
-      if (std::ranges::contains(job_ids, job->record.source_pin_job_id())) records.push_back(job->record);
+      if (job->record.has_fixed_versions()) records.push_back(job->record);
     }
   }
   release(records);

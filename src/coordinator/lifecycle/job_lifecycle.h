@@ -65,7 +65,7 @@ class JobLifecycle {
   std::optional<proto::JobRecord> find_repeated_job(const std::string& idempotency_key, std::uint64_t request_checksum);
   // Stores a new job in state pinning, with `blobs`, unless `idempotency_key` belongs to a job: then returns that job,
   // or throws kConflict if it is deleted or has other parameters. No other write comes between `check_new_job` and the
-  // insert. Throws kUnavailable during a run_pin_release of the job's source_pin_job_id.
+  // insert. Throws kUnavailable while a run_pin_release of the job's source has no outcome.
   proto::JobRecord insert_job(proto::JobRecord record, const std::string& idempotency_key,
                               const std::map<std::string, std::string>& blobs, const RecordUpdate& check_new_job);
   // Stores the released record of a job that only the catalog has.
@@ -83,8 +83,8 @@ class JobLifecycle {
   void commit_job_end(const proto::JobRecord& record);
   // Ends each unfinished job for which `check_job` throws an Error, with that error. No other write comes between.
   void check_unfinished_jobs(const std::function<void(const proto::JobRecord&)>& check_job);
-  // Calls `release` with the unfinished jobs whose source_pin_job_id is among `job_ids`, and inserts no other
-  // meanwhile.
+  // Calls `release` with the unfinished jobs that have fixed versions, and meanwhile inserts no such job whose source
+  // is among `job_ids`.
   void run_pin_release(const std::vector<std::string>& job_ids,
                        const std::function<void(const std::vector<proto::JobRecord>&)>& release);
   // For use in a RecordUpdate.
@@ -120,7 +120,7 @@ class JobLifecycle {
   [[nodiscard]] proto::JobEnd make_job_end(proto::JobState state, const Error& error) const;
   // Commits `end` to the catalog and stores it, unless the job already has another end.
   void end_job(const std::string& job_id, const proto::JobEnd& end);
-  void commit_job_end(const std::string& job_id, const proto::JobEnd& end);
+  void commit_job_end(const std::string& job_id, proto::JobEnd end);
   [[nodiscard]] std::vector<std::shared_ptr<ActiveJob>> list_unfinished_jobs() const;
 
   // These require write_mutex_.
@@ -143,6 +143,8 @@ class JobLifecycle {
   std::set<std::string> uncertain_job_ids_;
   // The arguments of the running calls of run_pin_release. Locked after write_mutex_.
   Guarded<std::multiset<std::string>> releasing_job_ids_;
+  // Likewise for the calls that have failed.
+  Guarded<std::multiset<std::string>> failed_release_job_ids_;
   // Locked during the load.
   Guarded<bool> is_job_index_loaded_{false};
   // Locked after write_mutex_ and before the catalog's state, and never during I/O.

@@ -112,11 +112,14 @@ Error make_timeout_error(const proto::JobParameters& parameters, const std::vect
           fmt::join(nodes | std::views::take(kMaxNamedNodeCount) | std::views::transform(describe_node), ". ")};
 }
 
-// Sleeps for `duration`. Throws kDeadlineExceeded once the job's site_timeout_seconds have passed since its submission.
+// Sleeps for `duration`. Throws kDeadlineExceeded once the job's site_timeout_seconds have passed since
+// `start_time`, by default its submission.
 void wait_for_nodes(const LeaderContext& leader, ActiveJob& job, const proto::JobRecord& record,
-                    std::vector<proto::BlockingNode> nodes, Milliseconds duration) {
+                    std::vector<proto::BlockingNode> nodes, Milliseconds duration,
+                    std::optional<Milliseconds> start_time = {}) {
   const proto::JobParameters& parameters = record.specification().parameters();
-  const Milliseconds blocked_time = leader.runtime.get_unix_time() - Milliseconds(record.submit_unix_ms());
+  const Milliseconds blocked_time =
+      leader.runtime.get_unix_time() - start_time.value_or(Milliseconds(record.submit_unix_ms()));
   const Milliseconds remaining_time = std::chrono::seconds(parameters.site_timeout_seconds()) - blocked_time;
   for (proto::BlockingNode& node : nodes) node.set_blocked_seconds(std::chrono::duration<double>(blocked_time).count());
   job.set_late_nodes(nodes);
@@ -124,23 +127,6 @@ void wait_for_nodes(const LeaderContext& leader, ActiveJob& job, const proto::Jo
   leader.runtime.sleep_for(std::min(duration, remaining_time), job.stop_source.get_token());
   if (job.stop_source.stop_requested()) {
     throw Error(ErrorCode::kCancelled, "job_id={} stopped while it waited for late sites", job.job_id);
-  }
-}
-
-// Repeats `operation` while the catalog has no quorum. Throws as wait_for_nodes does.
-void wait_for_catalog(const LeaderContext& leader, ActiveJob& job, const proto::JobRecord& record,
-                      const std::function<void()>& operation) {
-  while (true) {
-    std::string reason;
-    try {
-      operation();
-      job.set_late_nodes({});
-      return;
-    } catch (const Error& error) {
-      if (error.get_code() != ErrorCode::kUnavailable && error.get_code() != ErrorCode::kResourceExhausted) throw;
-      reason = error.what();
-    }
-    wait_for_nodes(leader, job, record, {make_blocking_node("catalog", reason)}, kCatalogPollInterval);
   }
 }
 
@@ -257,15 +243,34 @@ bool check_watermarks(const LeaderContext& leader, ActiveJob& job, const proto::
   }
 }
 
-// Returns the first pin of a job with fixed versions, or an empty entry if it needs none or its partitions are dead.
+bool is_recluster_job(const proto::JobRecord& record) {
+  return record.specification().parameters().kind() == proto::JOB_KIND_RECLUSTER;
+}
+
+// Returns the recluster jobs that rely on the pin of `job_id`, or on the pin that it has taken over.
+std::vector<proto::JobRecord> list_recluster_jobs(JobLifecycle& lifecycle, const std::string& job_id) {
+  std::vector<std::string> job_ids;
+  if (const auto index = lifecycle.lock_partial_job_index(); const JobSummary* source = index->find_job(job_id)) {
+    for (const JobSummary* job : index->list_jobs()) {
+      const std::string& pin_job_id = job->sample_pin_job_id;
+      if (job != source && !job->is_deleted && !pin_job_id.empty() && pin_job_id != job->job_id &&
+          pin_job_id == source->sample_pin_job_id) {
+        job_ids.push_back(job->job_id);
+      }
+    }
+  }
+  return {std::from_range, job_ids | std::views::transform(std::bind_front(&JobLifecycle::get_record, &lifecycle))};
+}
+
+// Returns the first pin of a job with fixed versions, or an empty entry if it has one or its partitions are dead.
 proto::CatalogEntry plan_source_pin(const CatalogState& state, const proto::JobRecord& record, std::int64_t unix_ms) {
   const proto::JobSpecification& specification = record.specification();
-  if (specification.parameters().kind() == proto::JOB_KIND_RECLUSTER ||
-      state.find_job(specification.job_id()) != nullptr)
-    return {};
+  if (state.find_job(specification.job_id()) != nullptr) return {};
   try {
     return plan_job_pin(state, specification.job_id(), specification.parameters().dataset(),
-                        apply_pin(state, record.source_pin_job_id(), record.versions()), unix_ms);
+                        apply_pin(state, is_recluster_job(record) ? get_pin_job_id(record) : record.source_pin_job_id(),
+                                  record.versions()),
+                        unix_ms);
   } catch (const Error& error) {
     if (error.get_code() != ErrorCode::kNotFound) throw;
     return {};
@@ -274,15 +279,42 @@ proto::CatalogEntry plan_source_pin(const CatalogState& state, const proto::JobR
 
 }  // namespace
 
-void release_pins(const LeaderContext& leader, const std::vector<std::string>& job_ids,
-                  proto::CatalogEntry (*plan_release)(const CatalogState&, const std::string&)) {
+void wait_for_catalog(const LeaderContext& leader, ActiveJob& job, const proto::JobRecord& record,
+                      const std::function<void()>& operation, std::optional<Milliseconds> start_time) {
+  while (true) {
+    std::string reason;
+    try {
+      operation();
+      job.set_late_nodes({});
+      return;
+    } catch (const Error& error) {
+      if (error.get_code() != ErrorCode::kUnavailable && error.get_code() != ErrorCode::kResourceExhausted) throw;
+      reason = error.what();
+    }
+    wait_for_nodes(leader, job, record, {make_blocking_node("catalog", reason)}, kCatalogPollInterval, start_time);
+  }
+}
+
+void release_pins(const LeaderContext& leader, const std::vector<std::string>& job_ids, bool is_deletion) {
   leader.lifecycle.run_pin_release(job_ids, [&](const std::vector<proto::JobRecord>& readers) {
+    std::map<std::string, std::vector<proto::JobRecord>> recluster_jobs;
+    for (const std::string& job_id : job_ids) {
+      if (is_deletion) recluster_jobs[job_id] = list_recluster_jobs(leader.lifecycle, job_id);
+    }
     leader.catalog.commit_entry([&](const CatalogState& state) {
       proto::CatalogEntry entry;
       for (const proto::JobRecord& reader : readers) {
+        if (is_recluster_job(reader)) continue;
         entry.MergeFrom(plan_source_pin(state, reader, leader.runtime.get_unix_time().count()));
       }
-      for (const std::string& job_id : job_ids) entry.MergeFrom(plan_release(state, job_id));
+      for (const auto& [job_id, records] : recluster_jobs) {
+        const JobPin* pin = state.find_job(job_id);
+        if (pin == nullptr || pin->is_released) continue;
+        for (const proto::JobRecord& record : records)
+          entry.MergeFrom(plan_source_pin(state, record, pin->pin_unix_ms));
+      }
+      for (const std::string& job_id : job_ids)
+        entry.MergeFrom(is_deletion ? plan_job_deletion(state, job_id) : plan_job_release(state, job_id));
       return entry;
     });
   });

@@ -1,6 +1,8 @@
 // The first stage of a job: it commits a pin of its partitions, and has a holder of each site prove that it has them.
 #pragma once
 
+#include <functional>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -11,10 +13,15 @@ namespace coreset {
 // Moves the job from pinning to the queue.
 void pin_job(const LeaderContext& leader, ActiveJob& job, const proto::JobRecord& record);
 
-// Commits the entry that `plan_release` returns for each of `job_ids`. The same entry first pins the partitions of each
-// accepted job that is to read them through one of those.
-void release_pins(const LeaderContext& leader, const std::vector<std::string>& job_ids,
-                  proto::CatalogEntry (*plan_release)(const CatalogState&, const std::string&));
+// Repeats `operation` while the catalog has no quorum. Throws kDeadlineExceeded once the job's site_timeout_seconds
+// have passed since `start_time`, by default its submission.
+void wait_for_catalog(const LeaderContext& leader, ActiveJob& job, const proto::JobRecord& record,
+                      const std::function<void()>& operation, std::optional<Milliseconds> start_time = {});
+
+// Commits the release or the deletion of each of `job_ids`. The same entry first pins the partitions of each accepted
+// job that is to read them through another job's pin. A deletion also leaves its pin to the recluster jobs of its
+// coreset.
+void release_pins(const LeaderContext& leader, const std::vector<std::string>& job_ids, bool is_deletion);
 
 // See JobDependencies.
 [[nodiscard]] std::vector<proto::SiteHolders> find_late_holders(const LeaderContext& leader, ActiveJob& job,

@@ -105,6 +105,17 @@ void reserve_reservoirs(const LeaderContext& leader, ActiveJob& job, std::span<c
   job.region_shares = size.region_shares;
 }
 
+// Waits for the catalog's quorum for at most the job's site_timeout_seconds.
+void commit_series_result(const LeaderContext& leader, ActiveJob& job, const proto::JobRecord& record) {
+  const auto plan_result = [&](const CatalogState& state) {
+    proto::CatalogEntry entry = plan_job_result(state, job.job_id);
+    if (!entry.job_changes().empty()) job.has_first_result = true;
+    return entry;
+  };
+  wait_for_catalog(
+      leader, job, record, [&] { leader.catalog.commit_entry(plan_result); }, leader.runtime.get_unix_time());
+}
+
 void compute_job(const LeaderContext& leader, ActiveJob& job, const proto::JobRecord& record) {
   check_memory(compute_job_size(record.specification(), record.versions()), leader.config.limits);
   if (record.state() == proto::JOB_STATE_QUEUED) {
@@ -118,11 +129,7 @@ void compute_job(const LeaderContext& leader, ActiveJob& job, const proto::JobRe
   proto::JobResult result = job.get_runner()->compute_result(record.versions(), sources.get_sources());
   if (!record.specification().parameters().initial_centers_digest().empty()) result.add_blob_keys(kInitialCentersKey);
   check_rerun_digest(record, sources.get_sources(), result);
-  if (!record.series().empty()) {
-    job.context.retry_operation([&] {
-      leader.catalog.commit_entry([&](const CatalogState& state) { return plan_job_result(state, job.job_id); });
-    });
-  }
+  if (!record.series().empty()) commit_series_result(leader, job, record);
   proto::JobProgress progress = job.get_progress();
   add_pin_bytes(leader, job.job_id, progress);
   progress.clear_blocking_nodes();

@@ -69,6 +69,7 @@ struct Call {
 inline CommandIdentity parse_command_identity(const JsonRequest& body) {
   CommandIdentity identity{.command_id = body.get_name("command_id"), .key = body.get_name("key")};
   if (body.has_member("base_index")) identity.base_index = body.get_uint64("base_index");
+  identity.has_dataset = body.has_member("dataset");
   return identity;
 }
 

@@ -51,6 +51,7 @@ class InterruptibleLog final : public MemoryLog {
   }
   void wait_for_commit(std::uint64_t index) override {
     if (index > get_committed_position().index()) confirm_leadership();
+    if (after_next_wait) std::exchange(after_next_wait, nullptr)();
   }
   void confirm_leadership() override {
     if (*last_position_.lock()) throw Error(ErrorCode::kUnavailable, "the log has no quorum");
@@ -58,6 +59,8 @@ class InterruptibleLog final : public MemoryLog {
   [[nodiscard]] proto::LogPosition get_committed_position() const override {
     return last_position_.lock()->value_or(MemoryLog::get_committed_position());
   }
+
+  std::function<void()> after_next_wait;
 
  private:
   Guarded<std::optional<proto::LogPosition>> last_position_;

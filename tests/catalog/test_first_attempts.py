@@ -1,0 +1,92 @@
+"""A retry undoes nothing that followed its first attempt, also where that attempt changed nothing."""
+
+import numpy as np
+import pytest
+from fleet import Fleet, make_rows
+
+import coreset
+
+A, B, C = Fleet.SITES
+DAY_1, DAY_2 = "2030-01-01", "2030-01-02"
+each_key = pytest.mark.parametrize("key", [None, "first"])
+
+
+@each_key
+def test_repeated_retirement_keeps_a_dataset_that_was_deleted_before_the_first_attempt(fleet, key):
+    for dataset in ("default", "other"):
+        fleet.ingest_rows(A, make_rows(10), dataset=dataset)
+    fleet.client.delete_dataset("other")
+    fleet.client.retire_site(A, key=key)
+    fleet.ingest_rows(A, make_rows(20), dataset="other")
+    with pytest.raises(coreset.ConflictError, match="new --key"):
+        fleet.client.retire_site(A, key=key)
+    assert fleet.client.list_partitions("other", site=A)[0]["row_count"] == 20
+
+
+@each_key
+def test_repeated_deletion_keeps_later_jobs(fleet, key):
+    fleet.ingest_everywhere(10)
+    fleet.client.delete_dataset("default", delete_jobs=True, key=key)
+    fleet.ingest_everywhere(20)
+    job_id = fleet.run_job()["job_id"]
+    fleet.client.delete_dataset("default", key="second")
+    with pytest.raises(coreset.ConflictError, match="new --key"):
+        fleet.client.delete_dataset("default", delete_jobs=True, key=key)
+    assert fleet.client.get_job(job_id)["state"] == "done"
+
+
+def test_deletion_with_jobs_is_no_retry_of_one_without_them(fleet):
+    fleet.ingest_everywhere(10)
+    job_id = fleet.run_job()["job_id"]
+    fleet.client.delete_dataset("default")
+    assert fleet.client.delete_dataset("default", delete_jobs=True)["deleted_job_ids"] == [job_id]
+
+
+@each_key
+def test_repeated_drop_keeps_later_rows_of_a_site_that_the_first_attempt_did_not_list(fleet, key):
+    fleet.ingest_everywhere(10, partition=DAY_1)
+    fleet.client.retire_site(B)
+    fleet.finish_operation(fleet.client.drop_partitions([DAY_1], key=key))
+    fleet.client.return_site(B)
+    fleet.ingest_rows(B, make_rows(20), partition=DAY_1)
+    with pytest.raises(coreset.ConflictError, match=f"site={B}.*new --key"):
+        fleet.finish_operation(fleet.client.drop_partitions([DAY_1], key=key, site_timeout_seconds=200))
+    assert fleet.list_partition_names() == [[], [DAY_1], []]
+    fleet.finish_operation(fleet.client.drop_partitions([DAY_1], key="second"))
+    assert fleet.list_partition_names() == [[], [], []]
+
+
+@pytest.mark.parametrize("later_command", ["other day", "correction", "drop"])
+def test_repeated_ingest_completes_a_failed_site_unless_it_would_undo_a_later_command(fleet, rows, later_command):
+    def ingest_day():
+        options = {"partition": DAY_1, "ignore_columns": ["shopper"], "key": "night"}
+        return fleet.finish_operation(fleet.client.ingest_files(pattern, **options))
+
+    pattern = fleet.write_day(1, rows, sites=[A, C])
+    with pytest.raises(coreset.CoresetError, match="1 of 3 sites failed"):
+        ingest_day()
+    fleet.write_day(1, rows, sites=[B])
+    if later_command == "drop":
+        fleet.finish_operation(fleet.client.drop_partitions(before=DAY_2, sites=[B]))
+    else:
+        fleet.ingest_rows(B, rows[:7], partition=DAY_2 if later_command == "other day" else DAY_1)
+    if later_command == "other day":
+        ingest_day()
+    else:
+        with pytest.raises(coreset.ConflictError, match=f"site={B}.*new --key"):
+            ingest_day()
+    expected_row_count = {"other day": 107, "correction": 7, "drop": 0}[later_command]
+    assert fleet.client.list_partitions(site=B)[0]["row_count"] == expected_row_count
+
+
+@pytest.mark.parametrize("file_count", [1, 2])
+def test_repeated_append_that_added_nothing_does_not_restore_a_dropped_day(fleet, tmp_path, file_count):
+    paths = [tmp_path / f"{index}.npy" for index in range(file_count)]
+    for index, path in enumerate(paths):
+        np.save(path, make_rows(10, index))
+    fleet.ingest_rows(A, paths, partition=DAY_1)
+    assert fleet.ingest_rows(A, paths[0])["added_row_count"] == 0
+    fleet.run_command("drop-partition", DAY_1, site=A)
+    with pytest.raises(coreset.ConflictError, match="new --key"):
+        fleet.ingest_rows(A, paths[0])
+    assert fleet.list_partition_names()[0] == []
