@@ -7,7 +7,8 @@
 **Cause.** A decimal was divided in long double and then rounded to float64.
 
 **Fix.** It becomes the nearest float64, or the exact integer if that fits 64 bits, by the rule for CSV. Registered files are decoded again by every job and verified, so those without `SourceFile.has_nearest_decimals` keep the former arithmetic.
+At first, an append with decimal weights then counted twice if it was repeated after the upgrade, since every checksum of its rows had changed. An append that has the bytes and features of a stored file is now refused without a new key.
 
-**Test.** `test_decimal_exports.py`.
+**Test.** `test_decimal_exports.py`, `test_reweighted_appends.py`.
 
 **Cost.** A partition with such values has a new digest when it is ingested again, so it must be ingested again at every manual replica. Reading 20 million decimals took 1.9 CPU seconds instead of 11.1.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <charconv>
 #include <iterator>
+#include <map>
 #include <span>
 #include <tuple>
 #include <unordered_map>
@@ -104,6 +105,28 @@ PartitionList match_files(const CommandInput& input, const PartitionList& partit
               get_append_target(put.name()).empty() ? "--replace keeps only these files, and a " : "A ");
 }
 
+// Every checksum of rows covers their weights, so no other rule recognizes a file whose weights were read differently:
+// from another column, or from decimals that an earlier release rounded twice.
+void check_not_reweighted(const CommandInput& input, const PartitionList& partitions,
+                          const proto::CatalogPartition& put) {
+  if (!input.command.schema().has_weights()) return;
+  std::map<std::pair<std::uint64_t, std::uint64_t>, const proto::PartitionFile*> added_files;
+  for (const proto::PartitionFile& file : put.files()) {
+    if (file.byte_checksum() != 0) added_files.emplace(std::pair(file.byte_checksum(), file.feature_checksum()), &file);
+  }
+  for (const PartitionState* partition : partitions) {
+    for (const proto::PartitionFile& stored : partition->files.view_checksums()) {
+      const auto added = added_files.find({stored.byte_checksum(), stored.feature_checksum()});
+      if (added == added_files.end()) continue;
+      throw Error(
+          ErrorCode::kConflict,
+          "cannot append to dataset={:?}: {} has the bytes and features of a file of partition={}, but was read "
+          "with other weights or IDs; nothing was changed. Pass a new --key to count its rows twice",
+          input.context.dataset, added->second->name(), partition->get_name());
+    }
+  }
+}
+
 MatchedPut match_append(const CommandInput& input, const proto::PartitionPut& put) {
   const std::string_view target = get_append_target(put.partition().name());
   MatchedPut addition{&put, get_next_append_name(input.site, target)};
@@ -126,7 +149,10 @@ MatchedPut match_append(const CommandInput& input, const proto::PartitionPut& pu
     return match_partition(input, put, *std::ranges::max(matches, {}, rank_match));
   }
   matches = match_files(input, candidates, put.partition());
-  if (matches.empty()) return addition;
+  if (matches.empty()) {
+    check_not_reweighted(input, candidates, put.partition());
+    return addition;
+  }
   for (const PartitionState* partition : matches) {
     if (!input.is_held(*partition)) throw make_other_order_error(input, *partition);
   }
