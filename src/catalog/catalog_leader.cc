@@ -7,6 +7,7 @@
 #include "base/message.h"
 #include "catalog/commands/command_planner.h"
 #include "catalog/commands/file_list_expiry.h"
+#include "catalog/commands/imported_checksums.h"
 #include "catalog/commands/put_matching.h"
 #include "catalog/commands/synchronization.h"
 #include "catalog/copies/copy_entries.h"
@@ -179,6 +180,7 @@ proto::CatalogReply CatalogLeader::handle_request(const RequestContext& context,
     }
     if (!request.copies().empty()) decision.append_entry(plan_copy_binding(state, context, request));
     decision.append_entry(plan_transfer_recovery(state, context, request));
+    decision.append_entry(plan_imported_checksums(state, context, request.checksums()));
     if (request.has_listing() && reply.outcome().required_name().empty()) {
       const auto compare_listing = [&] {
         return compare_disk(get_request_site(state, context), context.holder, listing);
@@ -189,6 +191,7 @@ proto::CatalogReply CatalogLeader::handle_request(const RequestContext& context,
       if (request.is_confirmation() && !request.has_command()) return decision.skip_commit_wait();
       describe_synchronization(state, context, listing, state.get_index() == compared_index ? disk : compare_listing(),
                                reply);
+      if (listing.is_locked()) request_imported_checksums(state, context, disk, reply);
     }
     if (allows_old_state && !decision.has_appended()) decision.limit_to_site(context);
     describe_site(get_request_site(state, context), context, reply);

@@ -33,6 +33,13 @@ FileContents read_files(FileSystem& disk, const std::filesystem::path& directory
   return files;
 }
 
+// Omits the indexes, which a site rebuilds on demand and never syncs.
+FileContents read_synced_files(FileSystem& disk) {
+  FileContents files = read_files(disk, "/store");
+  std::erase_if(files, [](const auto& file) { return file.first.extension() == kIndexExtension; });
+  return files;
+}
+
 std::string describe_catalog(const CatalogState& state) {
   std::string text;
   for (const auto& [name, dataset] : state.get_datasets()) {
@@ -261,7 +268,7 @@ TEST_P(HolderImportTest, CrashAtEachMutationOrRequestGivesTheSameDiskAndCatalog)
   const MemoryFileSystem earlier_disk = upgrade.load_disk(holder);
   MemoryFileSystem disk = earlier_disk;
   const std::string expected_failure = upgrade.start_holder(disk, holder);
-  const FileContents expected_files = read_files(disk, "/store");
+  const FileContents expected_files = read_synced_files(disk);
   const std::string expected_catalog = describe_catalog(*upgrade.leader->read_state());
 
   bool has_fault = true;
@@ -281,7 +288,7 @@ TEST_P(HolderImportTest, CrashAtEachMutationOrRequestGivesTheSameDiskAndCatalog)
       upgrade.on_request = [] {};
       disk.simulate_crash(survival_probability, fault_index);
       EXPECT_EQ(upgrade.start_holder(disk, holder), expected_failure);
-      EXPECT_EQ(read_files(disk, "/store"), expected_files);
+      EXPECT_EQ(read_synced_files(disk), expected_files);
       EXPECT_EQ(describe_catalog(*upgrade.leader->read_state()), expected_catalog);
     }
   }

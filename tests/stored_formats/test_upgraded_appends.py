@@ -1,7 +1,6 @@
 """Appends that commit f3085ca wrote to `upgrade-3`, in which the dataset "keyed" has one of make_table(10)."""
 
 import shutil
-from contextlib import suppress
 from pathlib import Path
 
 import pytest
@@ -20,12 +19,22 @@ def directory(tmp_path):
     return shutil.copytree(FIXTURE_DIRECTORY, tmp_path / "cluster")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="imported partitions have no row_set_hash")
 def test_append_in_another_row_order_counts_once(directory):
     with coreset.LocalCluster(directory, **CLUSTER_OPTIONS) as cluster:
-        with suppress(coreset.ConflictError):
-            coreset.ingest_rows(make_table(10)[::-1], site=SITE, dataset="keyed", config_path=cluster.config_path)
+        coreset.ingest_rows(make_table(10)[::-1], site=SITE, dataset="keyed", config_path=cluster.config_path)
         assert list_row_counts(cluster.client, "keyed") == {"+00000001": 10}
+
+
+@pytest.mark.parametrize(
+    "purge", [pytest.param(False, marks=pytest.mark.xfail(strict=True, reason="is_revival")), True]
+)
+def test_removed_rows_do_not_return_in_another_order(directory, purge):
+    with coreset.LocalCluster(directory, **CLUSTER_OPTIONS) as cluster:
+        options = {"site": SITE, "dataset": "keyed", "config_path": cluster.config_path}
+        coreset.drop_partitions("+00000001", purge=purge, **options)
+        with pytest.raises(coreset.ConflictError, match="--if-version" if purge else "new --key"):
+            coreset.ingest_rows(make_table(10)[::-1], key="new" if purge else None, **options)
+        assert list_row_counts(cluster.client, "keyed") == {}
 
 
 def test_rows_are_adopted_after_a_first_upgrade_with_the_wrong_job_store(directory):

@@ -8,7 +8,6 @@ The causes come from reading the code.
 | Bug | Cause | Test |
 |---|---|---|
 | A purge omits lost jobs, and labels that the log lacks | It covers only the jobs that it knows as live | `test_unknown_job_erasure.py` |
-| Upgraded rows count twice in another order | Imported partitions have no `row_set_hash` | `test_upgraded_appends.py` |
 
 ## Found by an independent test of the clients
 

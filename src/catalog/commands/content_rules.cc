@@ -171,7 +171,7 @@ void check_files_are_new(const CommandInput& input, const CommandDifference& dif
             continue;
           throw Error(ErrorCode::kConflict,
                       "cannot ingest partition={} into dataset={:?}: the rows of {} are already in partition={}, from "
-                      "{}; drop that partition, pass --replace, or pass a new --key to count them twice",
+                      "{}; leave that file out, or pass a new --key to count them twice",
                       put.name, input.context.dataset, file.name(), stored.partition->name(), stored.file.name());
         }
       }

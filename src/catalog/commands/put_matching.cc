@@ -72,6 +72,10 @@ PartitionList match_files(const CommandInput& input, const PartitionList& partit
   const StoredFileRuns runs(partitions, &proto::PartitionFile::row_set_checksum);
   PartitionList matches = runs.find_partitions(put);
   if (!matches.empty()) return matches;
+  PartitionList imported = partitions;
+  std::erase_if(imported, [](const auto* partition) { return !partition->description.row_set_hash().empty(); });
+  matches = StoredFileRuns(imported, &proto::PartitionFile::float32_set_checksum).find_partitions(put);
+  if (!matches.empty()) return matches;
   std::unordered_map<std::uint64_t, const PartitionState*> owners;
   for (const PartitionState* partition : partitions) {
     for (const proto::PartitionFile& file : partition->files.view_checksums()) {

@@ -37,7 +37,7 @@ inline bool may_have_same_rows(const proto::CatalogPartition& stored, const prot
 }
 
 // Covers the float32 roundings of the rows, their IDs and weights, in any order, and is additive across partitions.
-// It is 0 without rows, and for an imported partition. The FileList of a stored partition has it.
+// It is 0 without rows, and for an imported partition until its site supplies it. A stored partition's FileList has it.
 inline std::uint64_t sum_float32_set_checksums(const proto::CatalogPartition& partition) {
   std::uint64_t sum = 0;
   for (const proto::PartitionFile& file : partition.files()) sum += file.float32_set_checksum();

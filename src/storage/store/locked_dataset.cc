@@ -11,6 +11,7 @@
 #include "base/error.h"
 #include "storage/partitions/object_files.h"
 #include "storage/partitions/partition_entry.h"
+#include "storage/store/imported_checksums.h"
 #include "storage/store/lost_objects.h"
 
 namespace coreset {
@@ -166,6 +167,8 @@ void LockedDataset::delete_dead_files() {
   for (const std::uint64_t object_id : reply_.dead_objects()) {
     // The header goes first: it must never describe an object that has lost other files.
     context_.get_file_system().remove_file(context_.directory.get_data_path(object_id, kHeaderExtension));
+    // Reading its checksums may have rebuilt the index since the listing.
+    context_.get_file_system().remove_file(context_.directory.get_data_path(object_id, kIndexExtension));
     for (const std::filesystem::path& path : listing_.objects[object_id]) context_.get_file_system().remove_file(path);
     report_.removed_file_count += listing_.objects[object_id].size();
     ++report_.removed_object_count;
@@ -215,6 +218,7 @@ void LockedDataset::apply_reply(proto::CatalogReply reply, bool waits_for_confir
   if (!first_index_) first_index_ = reply.position().index();
   for (reply_ = std::move(reply);; reply_ = catalog_.send_request(list_disk())) {
     report_.has_unerased_disk = reply_.has_unerased_disk();
+    report_imported_checksums(context_, reply_, catalog_);
     delete_dead_files();
     // No scan has covered these files, and their copies count as soon as the settings are confirmed.
     if (reply_.has_copy_settings() && !(stored_view_ && stored_view_->has_copy_settings()))
