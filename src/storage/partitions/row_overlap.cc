@@ -83,6 +83,7 @@ void scan_rows(const StoreContext& context, const proto::ObjectHeader& header, s
     if (first_row < begin) continue;
     add_origin(header.entry(), batch.rows.get_mutable_view());
     std::vector<std::uint64_t> checksums;
+    checksums.reserve(batch.rows.get_row_count());
     for (std::size_t row = 0; row < batch.rows.get_row_count(); ++row)
       checksums.push_back(compute_checksum(batch.rows.get_row(row)));
     if (!visit(InputRows{batch.rows.get_view(), first_row - begin, first_row, checksums, batch.ids})) return;
