@@ -240,7 +240,7 @@ TEST_P(JobStoreTest, OutlinesSpanSeveralPages) {
 TEST_P(JobStoreTest, UnknownSchemaVersionIsRefused) {
   run_statement("UPDATE schema_version SET version = 99");
   EXPECT_THAT([&] { return acquire_lease(*database, "first", 1h); },
-              throws_error(ErrorCode::kConflict, "schema_version=99, expected at most 9"));
+              throws_error(ErrorCode::kConflict, "schema_version=99, expected at most 10"));
 }
 
 TEST_P(PostgresqlJobStoreTest, ExactlyOneOfConcurrentCoordinatorsLeadsANewStore) {

@@ -34,7 +34,7 @@ void migrate_to_version_2(const SqlDialect& dialect, Transaction& transaction) {
 }
 
 // Versions 3 to 6 changed only the catalog's tables, and version 7 replaces those by the log. src/migration reads them.
-// Version 9 keeps earlier releases from the log's new kinds of entries.
+// Versions 9 and 10 keep earlier releases from the log's new kinds of entries, and from their attachments.
 void keep_tables(const SqlDialect& /*dialect*/, Transaction& /*transaction*/) {}
 
 void migrate_to_version_7(const SqlDialect& /*dialect*/, Transaction& transaction) {
@@ -53,9 +53,9 @@ void migrate_to_version_8(const SqlDialect& /*dialect*/, Transaction& transactio
 
 // Element i converts version i to version i + 1. A table whose rows are updated or deleted needs a primary key, since a
 // PostgreSQL publication may include it.
-constexpr std::array kMigrations = {create_version_1,     migrate_to_version_2, keep_tables,
-                                    keep_tables,          keep_tables,          keep_tables,
-                                    migrate_to_version_7, migrate_to_version_8, keep_tables};
+constexpr std::array kMigrations = {create_version_1, migrate_to_version_2, keep_tables,          keep_tables,
+                                    keep_tables,      keep_tables,          migrate_to_version_7, migrate_to_version_8,
+                                    keep_tables,      keep_tables};
 static_assert(kMigrations.size() == kSchemaVersion);
 
 }  // namespace

@@ -4,7 +4,7 @@
 
 namespace coreset {
 
-inline constexpr std::int64_t kSchemaVersion = 9;
+inline constexpr std::int64_t kSchemaVersion = 10;
 
 // Excludes other callers until `transaction` ends, and returns the schema's version, which is 0 for a new store. Throws
 // kConflict for a later version than kSchemaVersion.

@@ -114,7 +114,8 @@ void check_rounding_errors(const proto::JobSetup& job, const MeasureOutcome& mea
       ErrorCode::kInvalidArgument,
       "cannot cluster accurately with k={} and epsilon={}: float32 rounds {} by about {:.2g}, which is too much for "
       "clusters of cost={:.3g}; replace the column's fill values, remove it, or lower k. If an earlier release "
-      "ingested the rows, ingest them again with --replace",
+      "ingested the rows, ingest them again with their --partition, or all of the site's rows with --replace, and a "
+      "new --key",
       job.k(), job.epsilon(), describe_column(measured.measurement, index),
       std::sqrt(errors[index] / sampled.total_weight), cost);
 }
