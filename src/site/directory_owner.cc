@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 #include <array>
@@ -9,6 +10,7 @@
 
 #include "base/bytes.h"
 #include "base/error.h"
+#include "base/file_descriptor.h"
 #include "base/hash.h"
 #include "rpc/credentials.h"
 #include "rpc/trust_store.h"
@@ -20,8 +22,13 @@ namespace {
 // An empty file, which is never replaced.
 constexpr std::string_view kLockFileName = "opened1";
 
-proto::DiskIdentity make_identity(const proto::DirectoryMarker& marker, const FileStatus& status) {
+proto::DiskIdentity make_identity(const std::filesystem::path& directory, const proto::DirectoryMarker& marker,
+                                  const FileStatus& status) {
+  struct stat location{};
+  check_system_call(::stat(directory.c_str(), &location), "stat", directory);
   proto::DiskIdentity identity;
+  identity.set_disk_id(marker.disk_id());
+  identity.set_location_id(compute_checksum(view_bytes(std::array{location.st_dev, location.st_ino})));
   identity.set_directory_id(compute_checksum(
       view_bytes(std::array{marker.disk_id(), status.inode, static_cast<std::uint64_t>(status.change_time_ns)})));
   return identity;
@@ -92,7 +99,7 @@ proto::DiskIdentity identify_disk(FileSystem& file_system, const std::filesystem
   if (!marker) return {};
   check_node(directory, marker->owner().node(), owner);
   check_cluster(directory, marker->owner(), owner, marker->owner().address() == owner.address());
-  return make_identity(*marker, status);
+  return make_identity(directory, *marker, status);
 }
 
 DirectoryLock::State DirectoryLock::read_file_statuses() const {
@@ -139,11 +146,12 @@ DirectoryLock::State DirectoryLock::lock_and_mark(const proto::DirectoryOwner& o
     }
     stored = read_marker(file_system_, directory_, status);
   }
+  const proto::DiskIdentity identity = stored ? make_identity(directory_, *stored, status) : proto::DiskIdentity();
   State state = read_file_statuses();
   if (state.lock_inode != lock_inode || (stored && state.marker_status != status)) {
     throw Error(ErrorCode::kUnavailable, "it has changed while it was opened");
   }
-  if (stored) state.identity = make_identity(*stored, status);
+  state.identity = identity;
   return state;
 }
 

@@ -99,7 +99,6 @@ def test_drop_in_a_clone_of_the_cluster_deletes_no_rows_of_the_original(deployme
     assert has_stored_rows(deployment.get_disk("a"), 30)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no listing has a disk_id yet")
 def test_purge_is_pending_until_the_volume_with_its_rows_is_mounted(deployment, tmp_path):
     start_without_volume(deployment, volume := tmp_path / "volume")
     assert "a" in purge_day(deployment)["pending_holders"]
@@ -118,7 +117,6 @@ def test_purge_is_pending_until_the_volume_with_its_rows_is_mounted(deployment, 
     assert deployment.count_clustered_rows() == 300
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no listing has a disk_id yet")
 def test_purge_waits_for_a_destroyed_disk_only_if_it_had_the_rows_and_until_it_is_forgotten(deployment, tmp_path):
     start_without_volume(deployment, tmp_path / "destroyed")
     deployment.ingest_rows("a", make_rows(20), partition="later")
@@ -126,6 +124,16 @@ def test_purge_waits_for_a_destroyed_disk_only_if_it_had_the_rows_and_until_it_i
     wait_until(lambda: not get_listing(deployment)["pending_purges"])
     assert "a" in purge_day(deployment)["pending_holders"]
     deployment.run_site_command("site-collect", "a", forget_former_disks=True)
+    wait_until(lambda: not get_listing(deployment)["pending_purges"])
+
+
+def test_purge_does_not_wait_for_a_directory_that_was_emptied(deployment):
+    deployment.ingest_rows("a", make_rows(30), partition="day")
+    deployment.stop_node("a")
+    for path in deployment.get_disk("a").iterdir():
+        shutil.rmtree(path) if path.is_dir() else path.unlink()
+    deployment.restart_nodes("a")
+    assert "a" not in purge_day(deployment)["pending_holders"]
     wait_until(lambda: not get_listing(deployment)["pending_purges"])
 
 

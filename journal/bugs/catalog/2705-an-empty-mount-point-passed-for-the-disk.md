@@ -10,4 +10,4 @@ They were also refused after a moved site's former host had started once.
 **Cost.** `HolderChange` has three new fields. A new marker costs two log entries per dataset and one notification. After a site gets another host or directory without a copy of the old one,
 purges of the old disk's partitions are pending until `site-collect --forget-former-disks`.
 
-**Tests.** The last three of `test_directory_ownership.py`.
+**Tests.** The last four of `test_directory_ownership.py`.

@@ -132,7 +132,7 @@ void replace_directory(const proto::HolderChange& holder, SiteState& site) {
   const proto::DiskIdentity previous = std::exchange(record.disk, holder.disk());
   if (const auto returned = record.former_directories.extract(record.disk.directory_id());
       previous.directory_id() != 0 || returned) {
-    FormerDirectory former{previous.disk_id()};
+    FormerDirectory former{previous};
     for (const PartitionState& partition : site.partitions) {
       if (partition.find_present_copy(holder.name()) == nullptr) continue;
       const bool is_erased = partition.is_purged() ? !record.has_pending_purge()
@@ -156,7 +156,7 @@ void apply_directory(const proto::HolderChange& holder, SiteState& site) {
   if (holder.is_disk_verified()) record.needs_verification = false;
   // Like any backup, a copy of the node's directory is the operator's to erase.
   std::erase_if(record.former_directories, [&](const auto& entry) {
-    return entry.second.disk_id == record.disk.disk_id() ? holder.is_disk_verified() : holder.forgets_former_disks();
+    return entry.second.is_replaced_by(record.disk) ? holder.is_disk_verified() : holder.forgets_former_disks();
   });
 }
 

@@ -97,10 +97,10 @@ const PartitionState* SiteState::find_bound_partition(ObjectId object_id) const 
   return binding == objects.end() || binding->second == 0 ? nullptr : &get_partition(binding->second);
 }
 
-bool SiteState::has_unerased_directory(const HolderRecord& holder, bool includes_copies) const {
+bool SiteState::has_unerased_directory(const HolderRecord& holder, bool includes_replaced) const {
   return std::ranges::any_of(holder.former_directories, [&](const auto& entry) {
     const FormerDirectory& former = entry.second;
-    return (includes_copies || former.disk_id != holder.disk.disk_id()) &&
+    return (includes_replaced || !former.is_replaced_by(holder.disk)) &&
            std::ranges::any_of(former.partitions, [&](auto number) { return get_partition(number).is_purged(); });
   });
 }

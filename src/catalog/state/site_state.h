@@ -87,7 +87,12 @@ struct NameState {
 
 // A directory that a holder has reported before its current one.
 struct FormerDirectory {
-  std::uint64_t disk_id = 0;
+  // Whether it is only a copy of `current`, or is known to be gone. Otherwise it may be a volume that is not mounted.
+  [[nodiscard]] bool is_replaced_by(const proto::DiskIdentity& current) const {
+    return disk.disk_id() == current.disk_id() || disk.location_id() == current.location_id();
+  }
+
+  proto::DiskIdentity disk;
   // Those of which it may still have rows or labels.
   std::vector<PartitionNumber> partitions;
 };
@@ -106,7 +111,7 @@ struct HolderRecord {
   proto::DiskIdentity disk;
   // Whether `disk` may be a copy on a host from which the node has moved, so that the leader must ask the node.
   bool needs_verification = false;
-  // By directory_id. An unmounted disk stays until it returns, and a copy of `disk` until that is verified.
+  // By directory_id. An unmounted disk stays until it returns, and one that `disk` replaces until that is verified.
   std::map<std::uint64_t, FormerDirectory> former_directories;
 
   [[nodiscard]] bool needs_synchronization() const { return needs_import || confirmed_index < garbage_index; }
@@ -203,9 +208,9 @@ struct SiteState {
 
   // Whether an operator has given the holder such an object. Its disk may have lost it since.
   [[nodiscard]] bool is_manual_replica(const std::string& holder) const;
-  // Whether a former directory of the holder may have purged rows. The copies of its disk count only with
-  // `includes_copies`.
-  [[nodiscard]] bool has_unerased_directory(const HolderRecord& holder, bool includes_copies) const;
+  // Whether a former directory of the holder may have purged rows. Those that its disk replaces count only with
+  // `includes_replaced`.
+  [[nodiscard]] bool has_unerased_directory(const HolderRecord& holder, bool includes_replaced) const;
 
   // Whether an unreleased pin covers the partition.
   [[nodiscard]] bool is_pinned(PartitionNumber number) const;
