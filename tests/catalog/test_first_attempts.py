@@ -90,3 +90,16 @@ def test_repeated_append_that_added_nothing_does_not_restore_a_dropped_day(fleet
     with pytest.raises(coreset.ConflictError, match="new --key"):
         fleet.ingest_rows(A, paths[0])
     assert fleet.list_partition_names()[0] == []
+
+
+def test_keyed_submission_with_regions_finds_its_job_after_a_retirement(fleet):
+    def submit_job(**options):
+        return fleet.client.submit_job(2, idempotency_key="night", **options)["job_id"]
+
+    fleet.ingest_everywhere(10)
+    job_id = submit_job(excluded_regions=["west"])
+    fleet.client.wait_for_job(job_id)
+    fleet.client.retire_site(C)
+    assert submit_job(excluded_regions=["west"]) == job_id
+    with pytest.raises(coreset.ConflictError, match="other parameters"):
+        submit_job(excluded_regions=["east"])

@@ -4,6 +4,9 @@
 #include <ranges>
 #include <set>
 
+#include "base/error.h"
+#include "rpc/node_name.h"
+
 namespace coreset {
 namespace {
 
@@ -70,6 +73,28 @@ std::map<std::string, const SiteState*> list_unretired_sites(const ClusterConfig
   for (const auto& [name, region] : locate_sites(config, catalog)) sites[name] = &kEmptySite;
   for (const auto& [name, site] : catalog.sites) {
     if (has_version(site) && !site.is_retired) sites[name] = &site;
+  }
+  return sites;
+}
+
+std::vector<std::string> list_sites_outside_regions(const ClusterConfig& config, const DatasetCatalog& catalog,
+                                                    const std::vector<std::string>& regions,
+                                                    const std::vector<std::string>& excluded_regions) {
+  if (regions.empty() && excluded_regions.empty()) return {};
+  for (const auto* names : {&regions, &excluded_regions}) {
+    for (const std::string& name : *names) {
+      check_argument(std::ranges::contains(config.regions, name, &RegionConfig::name),
+                     "region={:.100} is not in the cluster", escape_name(name));
+    }
+  }
+  const SiteRegions locations = locate_sites(config, catalog);
+  std::vector<std::string> sites;
+  for (const std::string& site : list_unretired_sites(config, catalog) | std::views::keys) {
+    const std::string region = locations.contains(site) ? locations.at(site)->name : "";
+    if (std::ranges::contains(excluded_regions, region) ||
+        (!regions.empty() && !std::ranges::contains(regions, region))) {
+      sites.push_back(site);
+    }
   }
   return sites;
 }

@@ -31,6 +31,13 @@ using SiteRegions = std::map<std::string, const RegionConfig*, std::less<>>;
 [[nodiscard]] std::map<std::string, const SiteState*> list_unretired_sites(const ClusterConfig& config,
                                                                            const DatasetCatalog& catalog);
 
+// Returns the sites of `catalog` that are outside `regions`, unless that is empty, or inside `excluded_regions`. Throws
+// kInvalidArgument for an unknown region.
+[[nodiscard]] std::vector<std::string> list_sites_outside_regions(const ClusterConfig& config,
+                                                                  const DatasetCatalog& catalog,
+                                                                  const std::vector<std::string>& regions,
+                                                                  const std::vector<std::string>& excluded_regions);
+
 // Returns the regions that have any of `sites`, in ascending order of name.
 [[nodiscard]] std::vector<proto::Region> group_sites(const SiteRegions& sites);
 

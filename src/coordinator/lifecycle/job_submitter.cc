@@ -8,6 +8,7 @@
 #include "base/hash.h"
 #include "base/partition_digest.h"
 #include "coordinator/admission/job_admission.h"
+#include "coordinator/admission/site_location.h"
 #include "coordinator/admission/version_selection.h"
 #include "coordinator/lifecycle/job_queue.h"
 #include "coordinator/lifecycle/job_series.h"
@@ -68,8 +69,11 @@ std::string attach_initial_centers(const Float64Matrix* centers, proto::JobRecor
 proto::JobRecord JobSubmitter::submit_job(proto::JobParameters parameters, const std::string& idempotency_key,
                                           const Float64Matrix* initial_centers,
                                           const std::vector<std::string>& initial_feature_names,
-                                          const std::string& series, bool is_key_generated) {
+                                          const std::string& series, bool is_key_generated,
+                                          const RegionSelection& regions) {
   std::uint64_t checksum = compute_request_checksum(parameters, initial_centers);
+  if (!regions.included.empty() || !regions.excluded.empty())
+    checksum = compute_checksum(fmt::format("{} {} {}", checksum, regions.included, regions.excluded));
   std::unique_lock series_lock(series_mutex_, std::defer_lock);
   if (!series.empty()) {
     checksum = compute_checksum(fmt::format("{} {}", checksum, series));
@@ -77,6 +81,10 @@ proto::JobRecord JobSubmitter::submit_job(proto::JobParameters parameters, const
   }
   if (auto job = leader_.lifecycle.find_repeated_job(idempotency_key, checksum)) return *std::move(job);
   validate_name("dataset", parameters.dataset());
+  const std::vector<std::string> outside_sites =
+      list_sites_outside_regions(leader_.config, leader_.catalog.read_state()->get_dataset(parameters.dataset()),
+                                 regions.included, regions.excluded);
+  parameters.mutable_excluded_sites()->Add(outside_sites.begin(), outside_sites.end());
   if (!series.empty()) {
     if (const auto job = find_unfinished_job(leader_, parameters.dataset(), series)) {
       if ((idempotency_key.empty() || is_key_generated) && job->request_checksum() == checksum &&

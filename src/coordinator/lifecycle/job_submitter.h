@@ -11,6 +11,12 @@
 
 namespace coreset {
 
+// The regions that a request names. The job's excluded_sites get the sites that they leave out at its submission.
+struct RegionSelection {
+  std::vector<std::string> included;
+  std::vector<std::string> excluded;
+};
+
 // Checks a client's request, and creates its job. Thread-safe.
 class JobSubmitter {
  public:
@@ -28,7 +34,8 @@ class JobSubmitter {
   proto::JobRecord submit_job(proto::JobParameters parameters, const std::string& idempotency_key,
                               const Float64Matrix* initial_centers = nullptr,
                               const std::vector<std::string>& initial_feature_names = {},
-                              const std::string& series = "", bool is_key_generated = false);
+                              const std::string& series = "", bool is_key_generated = false,
+                              const RegionSelection& regions = {});
   // Submits a job that recomputes a done job on its version list. Throws kConflict if the original is not done.
   proto::JobRecord rerun_job(const std::string& original_job_id, const std::string& idempotency_key);
   // Both submit a job that builds on a done job, and throw as the functions of derived_jobs.h do.

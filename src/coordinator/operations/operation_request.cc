@@ -95,28 +95,6 @@ std::set<std::string> list_candidate_sites(const ClusterConfig& config, const Da
 
 }  // namespace
 
-std::vector<std::string> list_sites_outside_regions(const ClusterConfig& config, const DatasetCatalog& catalog,
-                                                    const std::vector<std::string>& regions,
-                                                    const std::vector<std::string>& excluded_regions) {
-  if (regions.empty() && excluded_regions.empty()) return {};
-  for (const auto* names : {&regions, &excluded_regions}) {
-    for (const std::string& name : *names) {
-      check_argument(std::ranges::contains(config.regions, name, &RegionConfig::name),
-                     "region={:.100} is not in the cluster", escape_name(name));
-    }
-  }
-  const SiteRegions locations = locate_sites(config, catalog);
-  std::vector<std::string> sites;
-  for (const std::string& site : list_unretired_sites(config, catalog) | std::views::keys) {
-    const std::string region = locations.contains(site) ? locations.at(site)->name : "";
-    if (std::ranges::contains(excluded_regions, region) ||
-        (!regions.empty() && !std::ranges::contains(regions, region))) {
-      sites.push_back(site);
-    }
-  }
-  return sites;
-}
-
 void plan_operation(const ClusterConfig& config, const CatalogState& state, const proto::JobRecord& assign_job,
                     proto::OperationRecord& record) {
   const proto::OperationParameters& parameters = record.parameters();

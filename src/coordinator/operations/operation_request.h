@@ -11,13 +11,6 @@
 
 namespace coreset {
 
-// Returns the sites of `catalog` that are outside `regions`, unless that is empty, or inside `excluded_regions`. Throws
-// kInvalidArgument for an unknown region.
-[[nodiscard]] std::vector<std::string> list_sites_outside_regions(const ClusterConfig& config,
-                                                                  const DatasetCatalog& catalog,
-                                                                  const std::vector<std::string>& regions,
-                                                                  const std::vector<std::string>& excluded_regions);
-
 // Adds the sites to a record that has a kind and parameters. `assign_job` is the done job of an export.
 // Throws kInvalidArgument.
 void plan_operation(const ClusterConfig& config, const CatalogState& state, const proto::JobRecord& assign_job,

@@ -8,7 +8,6 @@
 
 #include "api/api_client.h"
 #include "coordinator/admission/job_admission.h"
-#include "coordinator/operations/operation_request.h"
 #include "coordinator/routes/api_call.h"
 #include "coordinator/routes/copy_routes.h"
 #include "coordinator/routes/dataset_routes.h"
@@ -93,23 +92,13 @@ HttpResponse get_openapi_document(const Call& /*call*/) {
   return make_response("application/json", get_openapi_text());
 }
 
-// The job's excluded_sites also get the sites that the request's regions leave out.
-proto::JobParameters decode_job_parameters(const Call& call, const JsonRequest& body) {
-  proto::JobParameters parameters = decode_parameters(body);
-  for (const std::string& site :
-       list_sites_outside_regions(call.context.config, call.read_catalog()->get_dataset(parameters.dataset()),
-                                  body.get_strings("regions"), body.get_strings("excluded_regions"))) {
-    parameters.add_excluded_sites(site);
-  }
-  return parameters;
-}
-
 HttpResponse submit_job(const Call& call) {
   const JsonRequest body = call.parse_body();
   const std::unique_ptr<Float64Matrix> centers = body.get_matrix("initial_centers");
   return make_json_response(encode_job(call.get_jobs().submitter.submit_job(
-      decode_job_parameters(call, body), body.get_name("idempotency_key"), centers.get(),
-      body.get_strings("initial_feature_names"), body.get_name("series"), body.get_boolean("is_key_generated"))));
+      decode_parameters(body), body.get_name("idempotency_key"), centers.get(),
+      body.get_strings("initial_feature_names"), body.get_name("series"), body.get_boolean("is_key_generated"),
+      {body.get_strings("regions"), body.get_strings("excluded_regions")})));
 }
 
 HttpResponse list_jobs(const Call& call) {
