@@ -1,5 +1,6 @@
 """Deleting a job that another one needs."""
 
+import numpy as np
 import pytest
 from fleet import Fleet, make_rows
 
@@ -41,10 +42,12 @@ def test_erasure_reaches_the_warm_starts_of_deleted_jobs(fleet, deleted_nights):
 
 
 def test_warm_start_from_an_assign_job_reruns_after_both_sources_are_deleted(fleet):
-    fleet.ingest_everywhere(2000)
-    source_id = fleet.run_job(8)["job_id"]
+    # The first job must refine its centers, which needs many rows and a hard problem.
+    for seed, site in enumerate(Fleet.SITES):
+        fleet.ingest_rows(site, np.random.default_rng(seed).normal(size=(70_000, 8)).astype(np.float32))
+    source_id = fleet.run_job(20, epsilon=0.2)["job_id"]
     assign_id = fleet.finish_job(fleet.client.assign_labels(source_id))["job_id"]
-    warm = fleet.run_job(8, warm_start_job_id=assign_id)
+    warm = fleet.run_job(20, epsilon=0.2, warm_start_job_id=assign_id)
     for job_id in (assign_id, source_id):
         assert fleet.client.delete_job(job_id) == [warm["job_id"]]
     rerun = fleet.client.wait_for_job(fleet.client.rerun_job(warm["job_id"])["job_id"])

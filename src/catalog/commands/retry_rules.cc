@@ -49,9 +49,10 @@ bool has_later_removal(const DatasetCatalog& dataset, const CommandInput& input,
 
 // A put that has a current partition's rows counts with that partition's digest, so that a retry whose rows were
 // exported in another order has the same fingerprint. An append counts with its set of rows, since its digest depends
-// on a name that differs in each attempt.
+// on a name that differs in each attempt. `uses_stored_digests` gives the fingerprint from before a restatement, and
+// that of an append in the entries of commit bbe29959.
 std::string compute_fingerprint(const CommandInput& input, const CommandDifference& difference,
-                                bool is_before_restatement) {
+                                bool uses_stored_digests) {
   const proto::Command& command = input.command;
   std::string bytes{static_cast<char>(command.is_append()), static_cast<char>(command.is_replacement()),
                     static_cast<char>(command.is_purge())};
@@ -60,15 +61,15 @@ std::string compute_fingerprint(const CommandInput& input, const CommandDifferen
     bytes += text;
   };
   for (const MatchedPut& put : difference.puts) {
-    if (command.is_append()) {
+    if (command.is_append() && !uses_stored_digests) {
       // An unnamed append that has one partition's rows is sent again under that name, which hides its target.
       const bool may_be_renamed = put.effect == PutEffect::kCopy || put.effect == PutEffect::kRestatement;
       append_text(may_be_renamed ? std::string_view() : get_append_target(put.put->partition().name()));
       append_text(put.put->partition().row_set_hash());
       continue;
     }
-    append_text(put.name);
-    const bool uses_match = put.matches.size() == 1 && (!put.adds_partition() || is_before_restatement) &&
+    append_text(command.is_append() ? get_append_target(put.put->partition().name()) : put.name);
+    const bool uses_match = put.matches.size() == 1 && (!put.adds_partition() || uses_stored_digests) &&
                             may_have_same_rows(put.matches.front()->description, put.put->partition());
     append_text(uses_match ? put.matches.front()->description.digest() : put.put->partition().digest());
   }
