@@ -102,4 +102,4 @@ def test_keyed_submission_with_regions_finds_its_job_after_a_retirement(fleet):
     fleet.client.retire_site(C)
     assert submit_job(excluded_regions=["west"]) == job_id
     with pytest.raises(coreset.ConflictError, match="other parameters"):
-        submit_job(excluded_regions=["east"])
+        submit_job()
