@@ -182,7 +182,10 @@ bool LogFile::compact_entries(const ReplicaState& state, std::span<const std::ui
   if (!rewrite_ && 2 * end_.size_bytes < 3 * state.chain.get_size_bytes()) return true;
   try {
     if (!rewrite_) start_rewrite();
-    return continue_rewrite(state, kCompactionStepBytes);
+    std::unique_ptr<File> old_file = file_system_.open_file(path_);
+    if (!continue_rewrite(state, kCompactionStepBytes)) return false;
+    old_file_closing_ = std::async(std::launch::async, [file = std::move(old_file)]() mutable { file.reset(); });
+    return true;
   } catch (const Error&) {
     cancel_rewrite();
     throw;

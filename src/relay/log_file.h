@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <future>
 #include <memory>
 #include <optional>
 
@@ -66,6 +67,8 @@ class LogFile final : public LogStorage {
   FileStatus status_;
   End end_;
   std::optional<Rewrite> rewrite_;
+  // The last close of a replaced file frees its blocks, which can take many seconds for a gigabyte.
+  std::future<void> old_file_closing_;
   // After an I/O error, the blocks may stay unwritable, and the cached pages may differ from them.
   bool needs_rewrite_ = false;
 };
