@@ -69,7 +69,8 @@ def test_option_that_would_be_misread_is_refused(cluster, rows):
 
 
 def test_types_list_the_members_that_the_service_returns(cluster, rows):
-    ingest_report = coreset.ingest_rows(rows, site=cluster.site_names[0], config_path=cluster.config_path)
+    options = {"site": cluster.site_names[0], "config_path": cluster.config_path}
+    ingest_report = coreset.ingest_rows(rows, dataset="types", **options)
     job = run_job(cluster.client)
     assert ingest_report.keys() == coreset.IngestReport.__required_keys__
     assert job.keys() == coreset.Job.__required_keys__
