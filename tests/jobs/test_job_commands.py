@@ -142,13 +142,14 @@ def test_run_ignores_markers_but_refuses_rows_outside_a_site(input_directory, tm
         path.unlink()
 
 
-def test_run_ignores_a_file_beside_the_regions_only_if_it_has_other_columns(input_directory, tmp_path):
-    (input_directory / "sites.csv").write_text("site,area\na,120\n")
-    np.save(input_directory / "scores.npy", np.ones((7, 2)))
-    assert run_job(input_directory, tmp_path / "output", k=4).report["point_count"] == 1500
-    np.save(input_directory / "today.npy", np.ones((7, 6)))
-    with pytest.raises(CommandError, match=r"today\.npy belongs to no site"):
-        run_job(input_directory, tmp_path / "output", k=4)
+def test_run_ignores_a_table_beside_the_regions_only_if_it_has_other_columns(tmp_path):
+    (tmp_path / "input/archive/2029").mkdir(parents=True)
+    (tmp_path / "input/archive/2029/rows.csv").write_text("x,y\n1.5,2\n3.5,4\n")
+    (tmp_path / "input/sites.csv").write_text("area,floors\n120,2\n")
+    assert run_job(tmp_path / "input", tmp_path / "output", k=1).report["point_count"] == 2
+    (tmp_path / "input/today.csv").write_text("x,y\n5.5,6\n")
+    with pytest.raises(CommandError, match=r"today\.csv belongs to no site"):
+        run_job(tmp_path / "input", tmp_path / "output", k=1)
 
 
 def test_output_directory_inside_the_input_never_leaves_out_rows(input_directory):

@@ -214,7 +214,7 @@ def test_failed_fit_names_the_cause_and_leaves_no_model(rows, tmp_path):
 
 def test_rows_that_are_left_out_give_a_warning(rows, tmp_path):
     (tmp_path / "east/a").mkdir(parents=True)
-    np.save(tmp_path / "beside.npy", rows[:, :2])
+    np.save(tmp_path / "beside.npy", rows)
     rows[7, 1] = np.nan
     np.save(tmp_path / "east/a/rows.npy", rows)
     with pytest.warns(UserWarning, match=r"beside\.npy|row 7: column 1 is NaN") as messages:

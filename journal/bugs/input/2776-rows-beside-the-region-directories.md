@@ -6,8 +6,9 @@
 
 **Cause.** Any two levels of directories are taken for regions and sites, and [0119](../../decisions/input/0119-users-files-and-mistakes.md) allows related files beside them.
 
-**Fix.** Such a file is refused if it has the columns of the sites' files. Other files still give the warning.
+**Fix.** Such a file is refused if it has the column names of the sites' files. Other files still give the warning.
+Refusing arrays of the same dimension was withdrawn: reference centers and misplaced rows can have the same bytes, and the released manual allows the former.
 
 **Test.** `test_job_commands.py`.
 
-**Cost.** An array of the same dimension, such as reference centers, must be kept outside `INPUT`.
+**Cost.** A related table with the same columns must be kept outside `INPUT`.

@@ -90,14 +90,15 @@ RunInput scan_single_site(const std::vector<Path>& paths, const Path& output_dir
   return {.regions = {{"local", {site}}}, .sites = {{site, list_input_files(paths, output_directory, has_rows)}}};
 }
 
-// Returns nothing unless `options` read a row from the file.
+// Returns nothing unless `options` read a row from the file, and it names its columns.
 auto read_columns(const Path& path, ReaderOptions options) {
   using Columns = std::tuple<std::size_t, std::vector<std::string>, std::string>;
   options.report_features = nullptr;
   options.skip_invalid_rows = true;
   try {
     const std::unique_ptr<RowReader> reader = open_row_reader(path, options);
-    if (RowBatch batch; reader->read_batch(batch))
+    const bool has_names = !reader->get_feature_names().empty() || !reader->get_vector_column_name().empty();
+    if (RowBatch batch; has_names && reader->read_batch(batch))
       return std::optional<Columns>(
           {reader->get_dimension(), reader->get_feature_names(), reader->get_vector_column_name()});
   } catch (const Error& error) {
