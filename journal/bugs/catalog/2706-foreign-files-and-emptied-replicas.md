@@ -12,3 +12,6 @@
 **Cost.** One sync per attempt at an ingest with `--all-sites`. A local command that only reads for the whole site timeout also fails an operation that waits for it.
 
 **Leads that needed no change.** `log_file.cc` already rewrites its file after an I/O error (`FileWithAnUnwritableBlockIsReplaced`).
+
+**Open.** `complete_objects` syncs reopened descriptors. Linux reports an unseen writeback error to those too, unless it has evicted the inode in between, which was not reproduced.
+A `site-retire` without a key runs again after an `--undo` if the site has not ingested since. It erases nothing, but its late retry equals a deliberate repetition, which `test_dataset_command_retries.py` requires to succeed.
