@@ -25,9 +25,7 @@ def test_append_in_another_row_order_counts_once(directory):
         assert list_row_counts(cluster.client, "keyed") == {"+00000001": 10}
 
 
-@pytest.mark.parametrize(
-    "purge", [pytest.param(False, marks=pytest.mark.xfail(strict=True, reason="is_revival")), True]
-)
+@pytest.mark.parametrize("purge", [False, True])
 def test_removed_rows_do_not_return_in_another_order(directory, purge):
     with coreset.LocalCluster(directory, **CLUSTER_OPTIONS) as cluster:
         options = {"site": SITE, "dataset": "keyed", "config_path": cluster.config_path}

@@ -8,6 +8,6 @@
 
 **Rejected.** Verifying in every ingest would make each night read the whole window. Recording a job's finding in the catalog would need a scan that clears it after a restore, which runs only with a copy count.
 
-**Cost.** Such a repetition reads the site's copied rows of those partitions once. Registered files without weights or skipped rows are not read.
+**Cost.** Such a repetition reads the site's copied rows of those partitions once. For 512 MB in the page cache, one run took 0.56 s instead of 0.10 s. Registered files without weights or skipped rows are not read.
 
 **Test.** `test_repeated_ingest_of_unchanged_directories_repairs_their_rows`.

@@ -186,8 +186,9 @@ bool is_revival(const CommandInput& input, const MatchedPut& put) {
   const proto::CatalogPartition& added = put.put->partition();
   const auto has_contents = [&](const PartitionState& former) {
     if (former.is_current()) return false;
-    return put.effect == PutEffect::kRestatement ? former.description.digest() == added.digest()
-                                                 : may_have_same_rows(former.description, added);
+    if (put.effect == PutEffect::kRestatement) return former.description.digest() == added.digest();
+    const bool is_imported = former.description.row_set_hash().empty();
+    return may_have_same_rows(former.description, added) || (is_imported && has_same_roundings(former.files, added));
   };
   if (!put.adds_partition()) return false;
   if (input.command.is_append()) {
