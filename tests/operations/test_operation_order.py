@@ -217,6 +217,28 @@ def test_paused_local_export_does_not_replace_a_later_one(fleet, rows):
     assert pq.read_table(path).num_rows == 200
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a local ingest takes its base after the listing")
+def test_drop_holds_against_a_local_ingest_that_is_listing_its_inputs(fleet, rows):
+    fleet.ingest_rows(A, rows[:10], partition=DAY_2)
+    path = write_table(fleet.input_root / "day" / "part-0.parquet", embedding=rows[10:20].tolist())
+    metadata = pq.read_metadata(path)
+    metadata.set_file_path(path.name)
+    metadata.write_metadata_file(path.with_name("_metadata"))
+    command = build_command("ingest", path.parent, config=fleet.config_path, site=A, partition=DAY_1)
+    with path.with_name("_metadata").open("rb") as summary:
+        wait_until(lambda: try_acquire_lease(summary))
+        with subprocess.Popen(command) as ingest:
+            try:
+                wait_until(lambda: fcntl.fcntl(summary, fcntl.F_GETLEASE) != fcntl.F_WRLCK)
+                ingest.send_signal(signal.SIGSTOP)
+                fcntl.fcntl(summary, fcntl.F_SETLEASE, fcntl.F_UNLCK)
+                fleet.finish_operation(fleet.client.drop_partitions(before=DAY_2))
+            finally:
+                ingest.send_signal(signal.SIGCONT)
+    if (outcome := (ingest.returncode, fleet.list_partition_names()[0])) != (8, [DAY_2]):
+        pytest.fail(f"the ingest has outcome={outcome}, expected a refusal")
+
+
 def test_export_replaces_the_output_of_another_cluster(fleet):
     fleet.ingest_everywhere(10)
     job_id = fleet.finish_job(fleet.client.assign_labels(fleet.run_job()["job_id"]))["job_id"]
