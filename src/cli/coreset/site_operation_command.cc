@@ -43,6 +43,7 @@ void run_ingest(const ClusterConfig& config, const NodeConfig& site, const proto
   const proto::OperationParameters& parameters = operation.parameters();
   check_daemon_marker(config, site.name);
   const NodeConfig owner = get_path_owner(site, operation);
+  confine_to_input_roots(owner);
   std::vector<std::filesystem::path> paths;
   for (const std::string& pattern : parameters.paths()) paths.push_back(resolve_input_path(owner, pattern));
   std::vector<TableFile> table_files;
@@ -86,8 +87,10 @@ proto::SiteStatus run_command(const std::filesystem::path& config_path, const Cl
   check_argument(operation.kind() == proto::OPERATION_KIND_EXPORT, "a site cannot run an operation of kind={}",
                  proto::OperationKind_Name(operation.kind()));
   const proto::OperationParameters& parameters = operation.parameters();
+  const NodeConfig owner = get_path_owner(site, operation);
+  confine_to_output_roots(owner);
   // GCC 15 destroys a nested aggregate twice if a later initializer throws.
-  const std::filesystem::path output_path = prepare_output_path(get_path_owner(site, operation), parameters.output());
+  const std::filesystem::path output_path = prepare_output_path(owner, parameters.output());
   const ExportOptions options{.client = {.config_path = config_path},
                               .job_id = parameters.job_id(),
                               .site = site.name,
