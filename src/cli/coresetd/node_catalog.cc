@@ -15,6 +15,7 @@ namespace {
 constexpr Milliseconds kFirstRetryDelay{100};
 constexpr Milliseconds kMaxRetryDelay{10'000};
 constexpr Milliseconds kDiskCheckInterval{1'000};
+constexpr Milliseconds kCollectionInterval{60'000};
 constexpr std::string_view kProbeFileName = "probe.temporary";
 constexpr std::string_view kPendingSynchronization = "its disk is not yet synchronized with the catalog";
 
@@ -124,13 +125,41 @@ void StoreSynchronizer::try_synchronize_store(const std::stop_token& stop_token)
   }
 }
 
+void StoreSynchronizer::collect_interrupted_objects() {
+  std::set<HeldDataset> datasets;
+  const auto run_step = [](const std::function<void()>& step) {
+    try {
+      step();
+    } catch (const std::exception& error) {
+      spdlog::warn("cannot yet remove the files of an interrupted ingest: {}", error.what());
+    }
+  };
+  run_step([&] {
+    const auto earlier_objects = std::exchange(uncommitted_objects_, store_.list_uncommitted_objects());
+    for (const auto& [object_id, held] : uncommitted_objects_) {
+      if (earlier_objects.contains(object_id)) datasets.insert(held);
+    }
+  });
+  for (const auto& [dataset, site] : datasets) {
+    run_step([&] {
+      NodeCatalog catalog(config_path_, dataset, site, store_.get_site());
+      store_.locate_site(site).try_synchronize_dataset(dataset, catalog);
+    });
+  }
+}
+
 void StoreSynchronizer::run_synchronizations(const std::stop_token& stop_token) {
   Runtime& runtime = get_system_runtime();
+  Milliseconds collection_time = runtime.get_monotonic_time() + kCollectionInterval;
   while (!stop_token.stop_requested()) {
     update_owner();
     Milliseconds interval = kDiskCheckInterval;
     if (open_directory()) {
       if (runtime.get_monotonic_time() >= retry_time_) try_synchronize_store(stop_token);
+      if (runtime.get_monotonic_time() >= collection_time && get_error().empty()) {
+        collect_interrupted_objects();
+        collection_time = runtime.get_monotonic_time() + kCollectionInterval;
+      }
       interval = std::clamp(retry_time_ - runtime.get_monotonic_time(), Milliseconds(0), interval);
     }
     runtime.sleep_for(interval, stop_token);

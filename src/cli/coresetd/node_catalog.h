@@ -47,6 +47,8 @@ class StoreSynchronizer {
   // Returns whether the directory is open. Schedules a synchronization if it has changed.
   bool open_directory();
   void try_synchronize_store(const std::stop_token& stop_token);
+  // Synchronizes each dataset with an object that was uncommitted at the last call too, unless it has a writer.
+  void collect_interrupted_objects();
 
   SegmentStore& store_;
   DirectoryLock& lock_;
@@ -60,6 +62,7 @@ class StoreSynchronizer {
   // Kept between the attempts of one synchronization.
   std::optional<ApiClient> client_;
   std::string last_failure_;
+  std::map<std::uint64_t, HeldDataset> uncommitted_objects_;
   Guarded<std::string> error_;
 };
 

@@ -244,6 +244,22 @@ std::optional<CollectionReport> SegmentStore::try_synchronize_dataset(const std:
   return synchronize_directory(context, std::move(lock), catalog, additions);
 }
 
+std::map<std::uint64_t, HeldDataset> SegmentStore::list_uncommitted_objects() const {
+  std::map<std::uint64_t, HeldDataset> objects;
+  for (const DatasetDirectory& directory : list_directories()) {
+    // An ingest writes a view before any object.
+    const std::optional<proto::SiteView> view = read_view(directory);
+    if (!view) continue;
+    DatasetListing listing = directory.list_files();
+    for (const proto::LiveObject& live : view->live_objects()) listing.objects.erase(live.object_id());
+    for (const auto& [object_id, paths] : listing.objects) {
+      const bool has_header = std::ranges::contains(paths, directory.get_data_path(object_id, kHeaderExtension));
+      if (has_header || !view->has_copy_settings()) objects[object_id] = {view->dataset(), view->site()};
+    }
+  }
+  return objects;
+}
+
 void SegmentStore::complete_import(const DatasetDirectory& directory, const std::stop_token& stop_token) {
   if (directory.list_files().unknown_names.empty()) return;
   const std::unique_ptr<FileLock> lock = wait_for_writer_lock(directory, runtime_, stop_token);

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <functional>
+#include <map>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -66,6 +67,10 @@ class SegmentStore {
                                                                 std::size_t total_size_bytes = 0);
 
   [[nodiscard]] LabelDirectory locate_labels() const;
+  // Returns the objects that their dataset's view does not list: those of a running or an interrupted ingest.
+  // Omits those that may be a copy in transfer, which holds no lock between its chunks.
+  [[nodiscard]] std::map<std::uint64_t, HeldDataset> list_uncommitted_objects() const;
+
   // Includes those of the replicas here.
   void remove_job_labels(const std::string& job_id) const;
 
