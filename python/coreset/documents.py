@@ -225,6 +225,7 @@ class CommitReport(Version):
     dropped_partitions: list[str]
     added_row_count: int
     removed_row_count: int
+    similar_appends: list[str]
     affected_job_ids: list[str]
     pending_holders: list[str]
 

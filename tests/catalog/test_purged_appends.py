@@ -101,8 +101,8 @@ def test_purge_spares_an_append_of_other_rows_from_the_same_path(site, tmp_path)
 
 
 @pytest.mark.parametrize("is_dropped", [False, True])
-def test_purge_erases_and_names_an_append_with_equal_features_and_other_ids(site, tmp_path, is_dropped):
-    """They may be the same shoppers under new IDs."""
+def test_purge_spares_and_names_an_append_with_equal_features_and_other_ids(site, tmp_path, is_dropped):
+    """Only the user knows whether they are the same shoppers under new IDs."""
     site.ingest_rows([A], write_shoppers(tmp_path / "first.parquet", 20), id_column="shopper")
     job_id = site.run_job()["job_id"]
     path = write_shoppers(tmp_path / "second.parquet", 20, first_id=500)
@@ -110,9 +110,11 @@ def test_purge_erases_and_names_an_append_with_equal_features_and_other_ids(site
     if is_dropped:
         site.drop_partition(A, "1")
     output = site.fleet.run_command("drop-partition", "1", site=A, purge=True)
+    assert "were not purged: +00000001" in output
+    assert job_id not in output
+    site.fleet.finish_job(site.fleet.client.rerun_job(job_id))
+    assert site.drop_partition(A, "+00000001", purge=True)["affected_job_ids"] != []
     assert not site.has_stored_rows(A, 20)
-    assert job_id in output
-    assert "+00000001" in output
 
 
 @pytest.mark.parametrize(

@@ -5,11 +5,11 @@
 #include <algorithm>
 #include <array>
 #include <map>
-#include <unordered_set>
 
 #include "base/source_format.h"
 #include "base/tensor_layout.h"
 #include "catalog/commands/adoption_rules.h"
+#include "catalog/commands/former_appends.h"
 #include "catalog/state/partition_contents.h"
 
 namespace coreset {
@@ -45,43 +45,6 @@ PartitionList list_covered_partitions(const CommandInput& input, const PutsByNam
     for (const PartitionNumber number : entry->second.partitions) covered.push_back(&input.site.get_partition(number));
   }
   return covered;
-}
-
-// A user cannot name an append that was replaced or dropped, so a purge covers those that had its rows or one of its
-// files.
-void add_former_appends(const SiteState& site, PartitionList& purged) {
-  std::unordered_set<std::uint64_t> stored_checksums;
-  std::unordered_set<std::uint64_t> checksums;
-  bool has_expired_files = false;
-  for (const PartitionState* partition : purged) {
-    has_expired_files |= !partition->files.is_empty() && !partition->files.has_checksums();
-    for (const proto::PartitionFile& file : list_partition_files(*partition)) {
-      std::ranges::copy(list_stored_origin_checksums(file), std::inserter(stored_checksums, stored_checksums.end()));
-      std::ranges::copy(list_origin_checksums(file), std::inserter(checksums, checksums.end()));
-    }
-  }
-  if (purged.empty()) return;
-  const auto is_purged_file = [&](const proto::PartitionFile& file) {
-    const std::vector<std::uint64_t> stored = list_stored_origin_checksums(file);
-    return stored.empty() || std::ranges::any_of(stored, [&](auto value) { return checksums.contains(value); }) ||
-           std::ranges::any_of(list_origin_checksums(file),
-                               [&](auto value) { return stored_checksums.contains(value); });
-  };
-  const std::set<const PartitionState*> named(purged.begin(), purged.end());
-  for (const PartitionState& partition : site.partitions) {
-    if (partition.is_current() || partition.is_purged() || !is_unnamed_partition(partition.get_name()) ||
-        named.contains(&partition)) {
-      continue;
-    }
-    // An imported append may lack its files or their checksums, and then counts as a match. Expired files too.
-    const std::vector<proto::PartitionFile> files = list_partition_files(partition);
-    const auto has_its_rows = [&](const PartitionState* other) {
-      return has_same_rows(partition.description, other->description);
-    };
-    if (files.empty() || has_expired_files || std::ranges::any_of(named, has_its_rows) ||
-        std::ranges::any_of(files, is_purged_file))
-      purged.push_back(&partition);
-  }
 }
 
 void copy_column_names(const proto::DatasetSchema& source, proto::DatasetSchema& target) {
@@ -194,7 +157,7 @@ CommandDifference compute_difference(const CommandInput& input) {
       difference.purged_partitions.push_back(partition);
     }
   }
-  add_former_appends(input.site, difference.purged_partitions);
+  difference.purged_partitions.append_range(match_former_appends(input.site, difference.purged_partitions).same);
   merge_command_schema(input, difference);
   return difference;
 }

@@ -9,6 +9,7 @@
 
 #include "catalog/commands/adoption_rules.h"
 #include "catalog/commands/content_rules.h"
+#include "catalog/commands/former_appends.h"
 #include "catalog/commands/operation_plans.h"
 #include "catalog/commands/retry_rules.h"
 #include "catalog/commands/substitute_rules.h"
@@ -342,6 +343,12 @@ proto::CommandOutcome describe_outcome(const CatalogState& state, const RequestC
   describe_partitions(record.added_partitions(), *outcome.mutable_added_partitions());
   describe_partitions(record.removed_partitions(), *outcome.mutable_removed_partitions());
   describe_partitions(record.purged_partitions(), *outcome.mutable_purged_partitions());
+  std::vector<const PartitionState*> purged;
+  for (const PartitionNumber number : record.purged_partitions()) purged.push_back(&site.get_partition(number));
+  const FormerAppends appends = match_former_appends(site, purged);
+  describe_partitions(std::vector<PartitionNumber>(
+                          std::from_range, appends.similar | std::views::transform(&PartitionState::get_number)),
+                      *outcome.mutable_similar_appends());
   describe_partitions(record.repeated_partitions(), *outcome.mutable_repeated_partitions());
   for (const auto& [name, holder] : site.holders) {
     if (!command.is_purge()) break;

@@ -14,12 +14,12 @@ namespace {
 constexpr int kCompressionLevel = 1;
 
 // The row count, and the checksums in the order of their field numbers.
-using FileRecord = std::array<std::uint64_t, 10>;
+using FileRecord = std::array<std::uint64_t, 11>;
 
 FileRecord encode_record(const proto::PartitionFile& file) {
-  return {file.row_count(),       file.id_file_checksum(),    file.row_file_checksum(), file.feature_checksum(),
-          file.source_checksum(), file.byte_checksum(),       file.row_set_checksum(),  file.feature_set_checksum(),
-          file.path_checksum(),   file.float32_set_checksum()};
+  return {file.row_count(),       file.id_file_checksum(),     file.row_file_checksum(), file.feature_checksum(),
+          file.source_checksum(), file.byte_checksum(),        file.row_set_checksum(),  file.feature_set_checksum(),
+          file.path_checksum(),   file.float32_set_checksum(), file.id_set_checksum()};
 }
 
 void decode_record(const FileRecord& record, proto::PartitionFile& file) {
@@ -33,6 +33,7 @@ void decode_record(const FileRecord& record, proto::PartitionFile& file) {
   file.set_feature_set_checksum(record[7]);
   file.set_path_checksum(record[8]);
   file.set_float32_set_checksum(record[9]);
+  file.set_id_set_checksum(record[10]);
 }
 
 FileRecord read_record(const std::string& records, std::size_t index) {

@@ -58,6 +58,7 @@ Json encode_commit(const CommitReport& report, const std::string& dataset) {
                    {"dropped_partitions", list_dropped_names(outcome)},
                    {"added_row_count", sum_rows(outcome.added_partitions())},
                    {"removed_row_count", sum_rows(outcome.removed_partitions())},
+                   {"similar_appends", list_names(outcome.similar_appends())},
                    {"affected_job_ids", std::vector<std::string>(std::from_range, outcome.affected_job_ids())},
                    {"pending_holders", std::vector<std::string>(std::from_range, outcome.pending_holders())}});
   return document;
@@ -72,6 +73,10 @@ void print_commit(const CommitReport& report, const std::string& dataset, bool i
   if (is_purge) fmt::print("purged the earlier rows; input files are never deleted\n");
   for (const proto::PartitionSummary& purged : outcome.purged_partitions()) {
     fmt::print("purged {} rows of partition {}\n", purged.row_count(), purged.name());
+  }
+  if (!outcome.similar_appends().empty()) {
+    fmt::print("these former appends have the same features under other IDs, and were not purged: {}\n",
+               fmt::join(list_names(outcome.similar_appends()), " "));
   }
   if (!outcome.pending_holders().empty()) {
     fmt::print("these holders have yet to erase them, and do so once they are reached: {}\n",

@@ -76,6 +76,7 @@ proto::CatalogPartition describe_partition(const proto::PartitionEntry& entry) {
     file.set_byte_checksum(extent.byte_checksum());
     file.set_row_set_checksum(extent.row_set_checksum());
     file.set_feature_set_checksum(extent.feature_set_checksum());
+    file.set_id_set_checksum(extent.id_set_checksum());
     file.set_float32_set_checksum(extent.float32_set_checksum());
     const proto::SourceFile& source = get_source_file(extent);
     file.set_source_checksum(compute_source_checksum(source));

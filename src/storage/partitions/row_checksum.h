@@ -71,6 +71,13 @@ inline std::uint64_t compute_source_hash(std::uint64_t row_checksum, std::span<c
   return is_exact ? row_checksum : compute_checksum(errors, row_checksum);
 }
 
+// Returns `123` for `000123` and `123.0`, which a conversion of a file may turn into each other.
+inline std::string_view trim_id_zeros(std::string_view id) {
+  const std::size_t last = id.find_last_not_of('0');
+  if (last != std::string_view::npos && id[last] == '.') id = id.substr(0, last);
+  return id.substr(std::min(id.find_first_not_of('0'), id.size()));
+}
+
 // Wrapping sums over rows, which therefore depend neither on their order nor on their division into files.
 struct RowSetHash {
   // Of each row's source values, ID and weight together.
@@ -79,6 +86,8 @@ struct RowSetHash {
   std::uint64_t feature_lane = 0;
   // The first lane for the rows' float32 roundings.
   std::uint64_t float32_lane = 0;
+  // Of each row's trim_id_zeros.
+  std::uint64_t id_lane = 0;
 
   // `batch` has the row's ID and weight at index `row`, if there are any.
   void add_row(std::uint64_t source_hash, std::uint64_t float32_hash, const RowBatch& batch, std::size_t row) {
@@ -88,6 +97,7 @@ struct RowSetHash {
     };
     const std::uint64_t row_hash = add_attributes(source_hash);
     feature_lane += source_hash;
+    if (!batch.ids.empty()) id_lane += compute_checksum(trim_id_zeros(batch.ids[row]));
     lanes[0] += row_hash;
     lanes[1] += mix_bits(row_hash);
     float32_lane += float32_hash == source_hash ? row_hash : add_attributes(float32_hash);

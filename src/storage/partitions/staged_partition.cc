@@ -89,6 +89,7 @@ class PartitionWriter {
     input.open_reader ? add_file(input, std::move(opened), extent) : add_generator(input, extent);
     extent.set_row_set_checksum(row_set_hash_.lanes[0] - earlier.lanes[0]);
     extent.set_feature_set_checksum(row_set_hash_.feature_lane - earlier.feature_lane);
+    extent.set_id_set_checksum(row_set_hash_.id_lane - earlier.id_lane);
     extent.set_float32_set_checksum(row_set_hash_.float32_lane - earlier.float32_lane);
   }
 
