@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 from fleet import Fleet, make_rows
+from paused_command import pause_ingest
 
 import coreset
 from polling import wait_until
@@ -52,6 +53,16 @@ def test_deletion_waits_for_running_jobs_and_erases_every_holder_and_relay(fleet
     wait_until(lambda: fleet.count_blobs(job_id) == 0)
     with pytest.raises(coreset.NotFoundError):
         fleet.client.delete_dataset("unknown")
+
+
+def test_second_deletion_erases_the_files_of_an_ingest_that_was_interrupted_since(fleet, tmp_path):
+    fleet.ingest_rows(A, make_rows(10), partition="1")
+    wait_until(lambda: not fleet.client.delete_dataset("default")["pending_holders"])
+    np.save(tmp_path / "rows.npy", make_rows(20))
+    with pause_ingest(fleet.config_path, fleet.get_disk(A), tmp_path / "rows.npy", site=A, partition="2"):
+        assert list_files(fleet, "data-*")
+    fleet.client.delete_dataset("default")
+    wait_until(lambda: not list_files(fleet, "data-*"))
 
 
 def test_a_deleted_name_starts_anew_but_no_retry_and_no_purged_row_returns(fleet):

@@ -88,7 +88,6 @@ def test_deleted_or_replaced_job_leaves_no_rows_at_the_relay_of_a_region_without
         wait_until(lambda: not has_day_rows(cluster.get_disk("relay-1") / "slices", 1))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a job's own partitions decide whether it is listed")
 def test_erasure_covers_the_anchors_that_a_cancelled_job_inherited(tmp_path):
     """The first night has a distant row, which becomes an anchor in the header of its region."""
     first_job_ids = []

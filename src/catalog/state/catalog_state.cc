@@ -28,7 +28,13 @@ void CatalogState::apply_entry(std::uint64_t index, const proto::CatalogEntry& e
   }
   for (const proto::DatasetChange& change : entry.dataset_changes()) apply_dataset_change(change);
   for (const proto::DatasetCommand& command : entry.dataset_commands()) {
-    datasets_[command.dataset()].commands.emplace(index, command);
+    DatasetCatalog& dataset = datasets_[command.dataset()];
+    dataset.commands.emplace(index, command);
+    if (command.kind() != proto::DatasetCommand::KIND_DELETE) continue;
+    // Even after an earlier deletion, any holder may have the files of an interrupted ingest.
+    for (auto& [name, site] : dataset.sites) {
+      for (auto& [node, holder] : site.holders) holder.garbage_index = index;
+    }
   }
   for (const proto::JobChange& change : entry.job_changes()) apply_job_change(change);
   for (const proto::OperationChange& change : entry.operation_changes()) operations_.apply_change(index, change);

@@ -11,6 +11,7 @@
 #include "coordinator/admission/site_location.h"
 #include "coordinator/lifecycle/job_dependents.h"
 #include "coordinator/lifecycle/job_pinning.h"
+#include "coordinator/lifecycle/plan_lineage.h"
 
 namespace coreset {
 namespace {
@@ -29,12 +30,31 @@ std::size_t count_revoked_partitions(const DatasetCatalog& catalog) {
 }
 
 // A job that ended under an earlier release may have no pin.
-bool may_have_purged_rows(const CatalogState& state, const std::string& job_id) {
+bool may_have_purged_rows(const CatalogState& state, const JobIndex& job_index, const std::string& job_id) {
   const JobPin* pin = state.find_job(job_id);
-  return pin == nullptr || pin->dataset.empty() ||
-         std::ranges::any_of(pin->selections, [](const JobPin::Selection& selection) {
-           return std::ranges::any_of(selection.site->list_partitions(*selection.runs), &PartitionState::is_purged);
-         });
+  return pin == nullptr || pin->dataset.empty() || has_purged_lineage(state, job_index, job_id);
+}
+
+// Returns the lost jobs of `dataset` that are among `reader_job_ids` or may have inherited from one. Another job store
+// may have their results.
+std::vector<std::string> list_lost_jobs(const CatalogState& state, const JobIndex& job_index,
+                                        const std::string& dataset, const std::set<std::string>& reader_job_ids) {
+  const auto get_pin_index = [](const JobPin& pin) {
+    return pin.selections.empty() ? UINT64_MAX : pin.selections.front().index;
+  };
+  std::uint64_t first_index = UINT64_MAX;
+  for (const std::string& job_id : reader_job_ids)
+    first_index = std::min(first_index, get_pin_index(*state.find_job(job_id)));
+  std::vector<std::string> job_ids;
+  for (const JobSummary* job : job_index.list_jobs()) {
+    if (job->dataset != dataset || job->state != proto::JOB_STATE_FAILED || job->has_versions || job->is_damaged)
+      continue;
+    const JobPin* pin = state.find_job(job->job_id);
+    if (!reader_job_ids.empty() && pin != nullptr && !pin->end && !pin->is_deleted &&
+        get_pin_index(*pin) >= first_index)
+      job_ids.push_back(job->job_id);
+  }
+  return job_ids;
 }
 
 proto::JobRecord make_lost_record(const JobPin& pin) {
@@ -257,7 +277,9 @@ std::vector<std::string> CatalogOperations::list_affected_jobs(const std::string
   if (entry == nullptr || std::ranges::none_of(entry->partitions, &PartitionState::is_purged)) return {};
   const std::set<std::string> reader_job_ids(std::from_range, list_jobs_with_purged_rows(*state, *entry));
   state.unlock();
-  std::vector<std::string> job_ids = jobs_.lifecycle.lock_job_index()->list_jobs_with_samples(dataset, reader_job_ids);
+  const auto job_index = jobs_.lifecycle.lock_job_index();
+  std::vector<std::string> job_ids = job_index->list_jobs_with_samples(dataset, reader_job_ids);
+  job_ids.append_range(list_lost_jobs(*catalog_.read_state(), *job_index, dataset, reader_job_ids));
   job_ids.append_range(locked_job_ids);
   return job_ids;
 }
@@ -278,7 +300,8 @@ std::vector<std::string> CatalogOperations::enforce_revocations(const std::strin
   if (count == enforcement.revoked_partition_count && enforcement.locked_job_ids.empty()) return {};
   refuse_jobs_with_dead_partitions(jobs_.lifecycle, catalog_, dataset);
   enforcement = {count, store_.delete_cached_blobs(dataset, [&](const std::string& job_id) {
-                   return may_have_purged_rows(*catalog_.read_state(), job_id);
+                   const auto job_index = jobs_.lifecycle.lock_partial_job_index();
+                   return may_have_purged_rows(*catalog_.read_state(), *job_index, job_id);
                  })};
   return enforcement.locked_job_ids;
 }

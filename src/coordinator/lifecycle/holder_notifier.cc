@@ -33,9 +33,11 @@ void HolderNotifier::update_notifications() {
         Notification& notification = notifications_[{node, dataset}];
         notification.sites.push_back(name);
         if (holder.garbage_index <= notification.garbage_index) continue;
+        // Further entries must not postpone a call that is already due.
+        const Milliseconds time = runtime_.get_monotonic_time() + kPollInterval;
+        notification.retry_time = notification.garbage_index == 0 ? time : std::min(notification.retry_time, time);
         notification.garbage_index = holder.garbage_index;
         notification.retry_delay = {};
-        notification.retry_time = runtime_.get_monotonic_time() + kPollInterval;
       }
     }
   }

@@ -153,10 +153,24 @@ void fail_job(const LeaderContext& leader, ActiveJob& job, const Error& error) {
   }
 }
 
+// A purge spares a running job that has only inherited from its rows, so the anchors go once that ends without a
+// result.
+void delete_purged_anchors(const LeaderContext& leader, const proto::JobRecord& record) {
+  if (record.state() == proto::JOB_STATE_DONE || record.plan_source_job_id().empty()) return;
+  const std::string& job_id = record.specification().job_id();
+  auto job_index = leader.lifecycle.lock_partial_job_index();
+  if (!has_purged_lineage(*leader.catalog.read_state(), *job_index, job_id)) return;
+  job_index.unlock();
+  const auto is_this_job = [&](const std::string& other_job_id) { return other_job_id == job_id; };
+  if (!leader.store.delete_cached_blobs(record.specification().parameters().dataset(), is_this_job).empty())
+    throw Error(ErrorCode::kUnavailable, "a backup locks the job's cached rows");
+}
+
 void release_job(const LeaderContext& leader, ActiveJob& job, const proto::JobRecord& record) {
   bool has_checkpoints = false;
   try {
     leader.store.delete_checkpoints(job.job_id);
+    delete_purged_anchors(leader, record);
   } catch (const Error& error) {
     // A backup locks the job's table for as long as it runs, while the next job needs the nodes' memory.
     if (error.get_code() != ErrorCode::kUnavailable || record.has_purge_unix_ms()) throw;

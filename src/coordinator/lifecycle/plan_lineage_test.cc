@@ -89,6 +89,18 @@ TEST_F(PlanLineageTest, PurgeOfAPartitionThatOnlyADeletedAncestorReadEndsTheInhe
   EXPECT_EQ(get_plan_source(run_night(planner_id)), planner_id);
 }
 
+TEST_F(PlanLineageTest, HeirThatIsCancelledAfterAPurgeKeepsNoCachedRows) {
+  cluster.ingest_rows("east/0", 5, "old");
+  const std::string first_id = run_night();
+  cluster.drop_partition("east/0", "old", false);
+  const std::string heir_id = pin_job(make_warm_parameters(first_id));
+  store->store_blobs(heir_id, {{std::string(kCachedBlobPrefix) + "header", "anchors"}});
+  cluster.drop_partition("east/0", "old", true);
+  jobs->lifecycle.cancel_job(heir_id);
+  run_jobs();
+  EXPECT_THAT(store->list_blob_keys(heir_id), testing::IsEmpty());
+}
+
 TEST_F(PlanLineageTest, RestartedJobAndRerunKeepTheDecisionAfterAPurge) {
   cluster.ingest_rows("east/0", 5, "old");
   const std::string first_id = run_night();

@@ -92,6 +92,15 @@ TEST_F(SegmentStoreTest, MissingDamagedOrMisplacedIndexIsRebuiltAlsoDuringAJob) 
   }
 }
 
+TEST_F(SegmentStoreTest, OnlyAnInterruptedIngestsObjectIsListedAsUncommitted) {
+  ingest_rows(make_rows(10, 1));
+  EXPECT_THAT(open_store().list_uncommitted_objects(), testing::IsEmpty());
+  disk.create_file(open_store().list_directories().at(0).get_data_path(7, ".rows"));
+  EXPECT_THAT(open_store().list_uncommitted_objects(), testing::ElementsAre(testing::Key(7)));
+  collect_garbage();
+  EXPECT_THAT(open_store().list_uncommitted_objects(), testing::IsEmpty());
+}
+
 TEST_F(SegmentStoreTest, RebuildSurvivesConcurrentCollection) {
   const proto::SiteVersion version = ingest_rows(make_rows(10, 1)).version;
   disk.remove_file(find_files(".index").at(0));
