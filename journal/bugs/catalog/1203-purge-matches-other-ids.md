@@ -1,4 +1,4 @@
-# Open: a purge erases a replaced append with equal features and other IDs
+# A purge erased a replaced append with equal features and other IDs
 
 **Found by** an independent test of recent fixes. The purge of a partition erased a replaced append that a job pinned, although their files had
 disjoint IDs.
@@ -12,4 +12,4 @@ differ. That match stays, since without it a purge leaves rows that it must eras
 No fix is left. Comparing IDs as numbers would cover `000123` and `123.0`, but a copy whose IDs were hashed or renumbered is the same input as a
 file of other shoppers with equal features. A purge must erase the first, and so erases both.
 
-**Test.** `test_purge_spares_an_append_with_equal_features_and_other_ids`, expected to fail.
+**Test.** See [2938](2938-purge-erased-other-peoples-append.md), which later spared and named such appends.

@@ -7,7 +7,6 @@ The causes come from reading the code.
 
 | Bug | Cause | Test |
 |---|---|---|
-| A purge omits lost jobs, and labels that the log lacks | It covers only the jobs that it knows as live | `test_unknown_job_erasure.py` |
 
 ## Found by an independent test of the clients
 
@@ -21,10 +20,6 @@ The causes come from reading the code.
 
 | Bug | Cause | Test |
 |---|---|---|
-| Dropped rows stay at a relay after k changes | The last job with the former k stays retained | `test_leftover_rows.py` |
-| A cancelled job keeps a purged anchor | Only its own partitions decide whether it is listed | The same |
-| A relay without sites keeps rows; a subdirectory stops erasure | It gets no release; every entry is removed as a file | The same |
-| Links lead out of `input_roots` | Only data files are checked, before they are opened | `test_linked_summaries.py`; none for the race |
 | The log grows without bound | It has no snapshots | None: it takes millions of files |
 
 ## Found by a review of the manual and the journal
@@ -38,5 +33,5 @@ The causes come from reading the code.
 | Constants of 0.1.0 are rounded or refused | Its format has no rounding errors | `test_upgraded_rows.py` |
 | A dump fails beside a drop; a full disk blocks a conversion | [1630](../../decisions/jobs/1630-postgresql-roles-publications-and-dumps.md); a conversion writes headers | `test_postgresql_backups.py`; the conversion was not reproduced |
 
-The input cannot decide these, so they have no test: ambiguous CSV files ([2772](../../decisions/input/2772-equal-files-with-two-readings.md)), most partly read readers
-([1611](../../decisions/input/1611-spent-streams-and-stale-directories.md)), and whether an append with equal features and other IDs holds the purged people.
+The input cannot decide these, so they have no test: ambiguous CSV files ([2772](../../decisions/input/2772-equal-files-with-two-readings.md)) and most partly read readers
+([1611](../../decisions/input/1611-spent-streams-and-stale-directories.md)).
