@@ -119,7 +119,7 @@
 | [1200](1200-repeated-lost-append-counted-twice.md) | A repeated lost append counted twice when its disk returned |
 | [1201](1201-restore-dropped-a-kept-partition.md) | A restore dropped a partition that a new key had kept |
 | [1202](1202-waiting-drop-undoes-a-keyed-ingest.md) | A waiting drop undid a later ingest of earlier contents |
-| [1203](1203-purge-matches-other-ids.md) | Open: a purge erases a replaced append with equal features and other IDs |
+| [1203](1203-purge-matches-other-ids.md) | A purge erased a replaced append with equal features and other IDs |
 | [1204](1204-restore-undoes-a-followed-purge.md) | A restore undid a retirement's purge that one holder had followed |
 | [1205](1205-waiting-ingest-undoes-a-local-purge.md) | A waiting ingest undid a later purge at its own holder |
 | [1206](1206-repeated-purge-with-an-omitted-day.md) | A keyed purge that had omitted a dropped day could not be repeated |
@@ -242,8 +242,39 @@
 | [2625](2625-former-primary-in-the-host-list.md) | A former primary in the host list kept the leader unready |
 | [2660](2660-replaced-job-store-took-over-without-consent.md) | A replaced job store took over without consent |
 | [2661](2661-three-open-outages-of-the-log.md) | Three outages of the catalog log stay open |
-| [2680](2680-open-remainders-of-the-input-rules.md) | Open: remainders of the rules on bounds, unfinished days and compactions |
+| [2680](2680-open-remainders-of-the-input-rules.md) | Remainders of the rules on bounds, unfinished days and compactions |
 | [2670](2670-a-repeated-retirement-missed-a-deleted-dataset.md) | A repeated retirement erased a new dataset after the earlier one was deleted |
 | [2671](2671-a-tables-retry-undid-a-deletion.md) | A table call's retry undid a deletion or a replacement |
 | [2672](2672-the-remedy-for-exchanged-rows-was-refused.md) | The documented remedy for exchanged rows was refused |
 | [2673](2673-an-object-store-outage-stopped-all-copying.md) | An object store's outage stopped all copying |
+| [2700](2700-adoption-applied-the-rules-for-retries.md) | Adoption applied the rules for retries |
+| [2701](2701-adoption-waited-for-its-own-import.md) | Adoption waited for its own import |
+| [2702](2702-a-job-omitted-a-site-whose-return-was-lost.md) | A job omitted a site whose return was lost |
+| [2703](2703-a-directory-named-neither-node-nor-cluster.md) | A directory named neither its node nor its cluster |
+| [2705](2705-an-empty-mount-point-passed-for-the-disk.md) | An empty mount point, or a former host, passed for the disk |
+| [2706](2706-foreign-files-and-emptied-replicas.md) | Foreign files, emptied replicas, failing writes and stalled commands |
+| [2730](2730-bounds-on-dates-without-a-leading-year.md) | A bound dropped the newest day of dates without a leading year |
+| [2731](2731-job-without-a-skipped-day.md) | A job was done without a skipped day |
+| [2732](2732-late-sites-blocked-the-catalog.md) | The search for late sites blocked the catalog |
+| [2733](2733-redone-night-blocked-its-series.md) | Redoing a night whose first day was dropped blocked the series |
+| [2736](2736-table-retry-after-an-earlier-snapshot.md) | A table call's retry undid a replacement that followed an earlier snapshot |
+| [2738](2738-purge-refused-every-later-replacement.md) | One purge refused every later unnamed replacement |
+| [2739](2739-append-repeated-stored-rows.md) | An append counted stored rows twice |
+| [2830](2830-the-log-kept-every-input-file.md) | The log kept every input file, and the leader held each four times |
+| [2850](2850-a-new-program-wrote-to-an-earlier-coordinator.md) | A new program wrote to an earlier coordinator |
+| [2851](2851-the-remedy-for-damaged-rows-deleted-intact-ones.md) | The remedy for damaged rows deleted intact ones |
+| [2852](2852-a-repeated-ingest-kept-damaged-rows.md) | A repeated ingest kept damaged rows |
+| [2853](2853-checks-before-replacing-a-disk-passed-vacuously.md) | Checks before replacing a disk passed vacuously |
+| [2854](2854-an-assigned-holder-could-not-accept-its-copy.md) | An assigned holder could not accept its copy |
+| [2855](2855-a-second-upgrade-used-the-first-ones-log.md) | A second upgrade used the first one's log |
+| [2856](2856-going-back-deleted-a-converted-sites-rows.md) | Going back deleted a converted site's rows |
+| [2857](2857-a-full-disk-blocked-its-conversion.md) | A full disk blocked its conversion |
+| [2859](2859-upgraded-rows-counted-twice-in-another-order.md) | Upgraded rows counted twice in another order |
+| [2901](2901-repeated-retirement-erased-a-recreated-dataset.md) | A repeated retirement erased a recreated dataset |
+| [2902](2902-repeated-deletion-deleted-later-jobs.md) | A repeated dataset deletion deleted later jobs |
+| [2903](2903-repeated-operation-reached-another-site.md) | A repeated fleet drop deleted later rows of a returned site |
+| [2904](2904-repeated-append-restored-a-dropped-day.md) | The retry of an append that added nothing restored a dropped day |
+| [2912](2912-drop-during-the-listing-of-an-ingest.md) | A drop during a local ingest's listing does not hold (open) |
+| [2936](2936-purge-omitted-unknown-jobs.md) | A purge omitted lost jobs, and the labels of jobs that the log lacks |
+| [2937](2937-interrupted-ingest-left-files.md) | An interrupted ingest's files outlived a purge or a second deletion |
+| [2938](2938-purge-erased-other-peoples-append.md) | A purge erased a former append with equal features and other IDs |

@@ -24,4 +24,4 @@
 | [2403](2403-distant-row-shared-a-cell-factor.md) | A distant row shared the weight factor of heavy rows |
 | [2411](2411-depleted-cell-rescaled-a-distant-group.md) | A depleted cell's factor doubled the weight of a new distant group |
 | [2413](2413-anchor-factor-inflated-a-new-group.md) | An anchor's factor quadrupled a new distant group |
-| [2414](2414-open-regional-mean-of-training-rows.md) | Open: a region with a small share of a segment can move that segment |
+| [2414](2414-region-with-small-share-moved-a-segment.md) | A region with a small share of a segment moved that segment |

@@ -23,3 +23,7 @@
 | [2452](2452-stalled-process-hung-an-operation.md) | A stalled process kept an operation running for ever |
 | [2510](2510-slice-damage-during-a-job.md) | Damage to a relay's slice during a job changed the result |
 | [2605](2605-ingest-waited-behind-a-stalled-process.md) | A repeated ingest waited behind a stalled process |
+| [2800](2800-fleet-ingest-collapsed-on-a-thin-link.md) | A fleet ingest collapsed on a thin link |
+| [2802](2802-rolled-back-relay-reported-too-few-bytes.md) | A relay whose directory was rolled back reported too few bytes |
+| [2803](2803-slow-site-was-refused-as-stalled.md) | A slow site was refused as stalled |
+| [2804](2804-job-failed-at-the-thread-limit.md) | A job failed at the host's limit on threads |

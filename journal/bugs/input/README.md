@@ -42,3 +42,19 @@
 | [2524](2524-marker-of-the-same-second.md) | An old `_SUCCESS` of the same second finished a write on S3 |
 | [2601](2601-part-without-rows-hid-an-unfinished-write.md) | A part without rows hid an unfinished write |
 | [2603](2603-half-written-streams-failed-an-operation.md) | A half-written gzip file or Arrow stream failed an operation at once |
+| [2734](2734-part-without-bytes-counted-as-empty.md) | A part without bytes counted as empty beside other parts |
+| [2735](2735-empty-day-blocked-its-table.md) | A finished day without rows blocked its table while another day was staged |
+| [2761](2761-previewed-relation-and-partly-read-stream.md) | A previewed DuckDB relation lost its first rows |
+| [2762](2762-generated-index-names.md) | Row numbers under a generated name were a feature |
+| [2763](2763-wildcard-beside-a-list.md) | `--feature-columns '*'` omitted the numeric columns beside a list |
+| [2764](2764-formatted-numbers-were-skipped.md) | `--skip-invalid-rows` skipped exactly the large values |
+| [2766](2766-stale-parts-as-arguments.md) | Stale parts were read if they were named |
+| [2767](2767-registered-link-and-relative-path.md) | Every job failed on a file that was registered through a link or by a relative path |
+| [2768](2768-labels-of-sums.md) | The label of a row of sums was judged by the last row and the first column alone |
+| [2770](2770-predict-refused-what-run-accepted.md) | `predict` refused files that `run` had accepted |
+| [2771](2771-stray-quotes-and-quoted-numeric-headers.md) | Rows between two stray quotes, and quoted numeric headers, were misread |
+| [2773](2773-order-of-columns-without-a-header.md) | `predict` gave wrong labels after an ingest had reordered columns without a header |
+| [2774](2774-wide-ids-returned-as-text.md) | uint64 and decimal IDs returned as text |
+| [2775](2775-permuted-tensors-of-an-earlier-release.md) | A model or dataset of f3085ca was combined with tensors in another order |
+| [2776](2776-rows-beside-the-region-directories.md) | `run` and `predict` omitted rows beside the region directories |
+| [2858](2858-registered-bool8-files-failed-after-an-upgrade.md) | Registered bool8 files failed after an upgrade |

@@ -42,3 +42,7 @@
 | [2241](2241-export-of-a-frozen-host.md) | A frozen host's export overwrote a later one |
 | [2513](2513-error-quoted-an-id.md) | The error of a fleet ingest carried an ID out of its site |
 | [2560](2560-an-earlier-program-unlisted-intact-rows.md) | The program of an earlier release unlisted intact rows |
+| [2708](2708-exports-left-temporary-files.md) | Exports left temporary files, and did not sync new directories |
+| [2760](2760-names-with-list-syntax.md) | A purge of `[2030]` erased `2030` |
+| [2805](2805-estimate-had-no-seed.md) | `coreset estimate` could not be given a job's seed |
+| [2939](2939-links-led-out-of-the-roots.md) | Links led out of `input_roots` and `output_roots` |

@@ -45,3 +45,17 @@
 | [2475](2475-pin-of-a-refused-job.md) | A job that was refused without a quorum kept its pin |
 | [2476](2476-deleted-source-of-an-accepted-job.md) | Deleting a job refused its accepted rerun |
 | [2478](2478-lost-jobs-on-a-full-store.md) | A restored job store on a full disk kept every coordinator from leading |
+| [2806](2806-open-dumps-and-fragmented-pins.md) | Open: a dump beside a committing drop, and fragmented pins |
+| [2905](2905-resumed-job-took-later-columns.md) | A resumed job took the columns of later rows |
+| [2906](2906-concurrent-operations-failed-on-postgresql.md) | Concurrent operations failed on PostgreSQL |
+| [2907](2907-deleting-two-jobs-changed-a-third.md) | Deleting two jobs changed a third job's result |
+| [2908](2908-recluster-job-lost-its-rows.md) | Deleting a job took the rows of its recluster jobs |
+| [2909](2909-pending-deletion-refused-an-accepted-job.md) | A pending deletion took the rows of an accepted job |
+| [2910](2910-key-conflicted-after-a-retirement.md) | A keyed submission conflicted after a retirement |
+| [2911](2911-series-stopped-after-an-end-during-its-result.md) | A series stopped after a job that ended while it committed its result |
+| [2930](2930-dropped-rows-stayed-at-relays.md) | Dropped rows stayed at the relays after a series changed k |
+| [2931](2931-idle-relay-kept-deleted-jobs.md) | A relay without sites kept a deleted job's rows |
+| [2932](2932-subdirectory-stopped-erasure.md) | A subdirectory of `slices/` stopped a relay's erasures |
+| [2933](2933-slices-outlived-a-reset-log.md) | Slices outlived a purge after the log was reset |
+| [2934](2934-start-centers-kept-a-purged-row.md) | A relay kept a start center that was a purged row |
+| [2935](2935-cancelled-job-kept-a-purged-anchor.md) | A cancelled job kept a purged anchor in the job store |

@@ -33,3 +33,7 @@
 | [1385](1385-copies-with-other-range-errors.md) | A float32 copy, and a repeated file after an upgrade, counted twice |
 | [1423](1423-printed-float32-copies.md) | An exact fit was refused if a CSV file held float32 copies of another file's values |
 | [1462](1462-short-decimals-merged-across-files.md) | Open: prices that merge across a partition's files pass as an exact fit |
+| [2769](2769-decimals-rounded-twice.md) | Decimals and their digits in CSV had two digests |
+| [2880](2880-exact-fits-split-and-merged-rows.md) | An exact fit split equal rows and merged distinct ones |
+| [2881](2881-precision-loss-and-underflow.md) | `--allow-precision-loss` was ignored, and a tiny column was a constant |
+| [2883](2883-fill-value-hid-the-rounding-of-labels.md) | A fill value hid the rounding that it caused from `assign` |

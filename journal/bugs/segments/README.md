@@ -36,3 +36,7 @@
 | [1560](1560-comparison-of-id-matchings.md) | Comparing ID matchings on planted segments |
 | [2471](2471-ids-after-changing-exclusions.md) | Segment IDs referred to an old night when the excluded sites changed |
 | [2561](2561-nested-cosine-cost-was-too-high.md) | A nested cosine job's cost was 20% too high |
+| [2765](2765-profile-names-and-case.md) | A feature `Spread` collided with a profile's `spread` |
+| [2882](2882-ids-beside-changed-columns.md) | Segment IDs beside a changed column or scale |
+| [2884](2884-erased-center-took-an-id.md) | The placeholder of an erased center took a segment's rows |
+| [2885](2885-open-nested-cost-of-a-warm-job.md) | Open: `recluster --nested` underestimates the cost after a slow drift |

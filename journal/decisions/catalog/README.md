@@ -23,3 +23,8 @@
 | [2533](2533-the-catalog-orders-a-tables-ingests.md) | The catalog orders a table's ingests |
 | [2548](2548-a-copy-counts-while-its-holder-confirms-it.md) | A copy counts while its holder confirms it |
 | [2654](2654-a-substitute-cannot-confirm-empty-input.md) | A substitute cannot confirm that a site has no rows |
+| [2704](2704-identity-of-a-sites-directory.md) | The identity of a site's directory |
+| [2707](2707-no-witness-of-a-commit-that-every-disk-has-lost.md) | No witness exists of a commit that every disk has lost |
+| [2737](2737-shared-files-and-partial-mirrors.md) | One file at all sites, and a mirror with some of the files |
+| [2830](2830-the-log-removes-attachments-and-keeps-its-entries.md) | The log removes attachments, and keeps its entries |
+| [2900](2900-a-retry-has-the-position-of-its-first-attempt.md) | A retry has the position of its first attempt |

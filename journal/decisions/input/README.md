@@ -20,3 +20,4 @@
 | [2061](2061-table-snapshots.md) | Registering a table's snapshot | |
 | [2062](2062-dense-parquet-columns.md) | Parquet ingest without levels | |
 | [2110](2110-table-maintenance-and-purges.md) | Tables: compaction, purges and files of null vectors | |
+| [2772](2772-equal-files-with-two-readings.md) | Equal files that need different readings |

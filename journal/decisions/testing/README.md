@@ -26,3 +26,4 @@
 | [2141](2141-large-k-nights.md) | The first night of `large-k` | |
 | [2240](2240-full-size-with-power-losses.md) | The full size with power losses | |
 | [2380](2380-histories-of-fleet-commands.md) | Histories of fleet commands, series and copies | |
+| [2801](2801-sites-api-traffic-on-the-emulated-links.md) | The sites' API traffic crosses the emulated links |
