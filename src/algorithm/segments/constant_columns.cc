@@ -28,8 +28,8 @@ void extend_bounds(Float64MatrixView rows, ColumnBounds& bounds) {
 }
 
 std::optional<double> find_majority_value(Float64MatrixView centers, std::size_t column, double negligible_cost) {
-  std::vector<double> values;
-  for (std::size_t row = 0; row < centers.row_count; ++row) values.push_back(centers.get_row(row)[column]);
+  std::vector<double> values(centers.row_count);
+  for (std::size_t row = 0; row < centers.row_count; ++row) values[row] = centers.get_row(row)[column];
   // If every segment has a center for its late rows too, the later time counts.
   std::ranges::sort(values, std::greater());
   for (const auto [high, low] :
