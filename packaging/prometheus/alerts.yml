@@ -17,6 +17,10 @@ groups:
         for: 1m
         labels: { severity: critical }
         annotations: { summary: "The job store is unreachable or full; /v1/health has the cause." }
+      - alert: CoresetJobsLost
+        expr: coreset_lost_jobs > 0
+        labels: { severity: critical }
+        annotations: { summary: "The job store has lost {{ $value }} jobs; restore a newer backup, or delete them." }
       - alert: CoresetCatalogCannotCommit
         expr: coreset_catalog_log_can_commit == 0
         for: 1m

@@ -51,6 +51,11 @@ bool is_damaged_job(const proto::JobRecord& record) {
          record.specification().algorithm_version() == 0;
 }
 
+bool is_lost_job(const proto::JobRecord& record) {
+  return record.error_code() == std::to_underlying(ErrorCode::kDataLoss) &&
+         record.specification().parameters().k() == 0;
+}
+
 proto::JobRecord make_job_outline(proto::JobRecord record) {
   for (proto::Region& region : *record.mutable_specification()->mutable_regions()) region.clear_sites();
   if (record.has_versions()) {

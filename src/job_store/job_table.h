@@ -16,6 +16,8 @@ inline bool is_final_state(proto::JobState state) { return state >= proto::JOB_S
 // with kDataLoss. That job counts as released, so its blobs and pins stay until a client deletes it.
 [[nodiscard]] proto::JobRecord parse_job(const SqlRow& row);
 [[nodiscard]] bool is_damaged_job(const proto::JobRecord& record);
+// Whether `record` is damaged, or replaces one that the job store has lost. It does not tell whether the job was done.
+[[nodiscard]] bool is_lost_job(const proto::JobRecord& record);
 
 // Returns `record` without the fields that grow with the number of sites, centers or columns. Its regions have no
 // sites, its versions are one entry with the total row count, and its result has only coreset_job_id.

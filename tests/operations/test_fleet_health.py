@@ -12,6 +12,7 @@ import numpy as np
 import pytest
 from deployment import Deployment
 from interface_support import REPOSITORY, run_job
+from log_cluster import SqliteStore
 
 import coreset
 from harness.product import run_command
@@ -72,6 +73,23 @@ def check_alerts(
     }
     path.write_text(json.dumps({"rule_files": [str(REPOSITORY / "packaging/prometheus/alerts.yml")], "tests": [test]}))
     run_promtool("test", "rules", path)
+
+
+def test_alert_fires_until_the_jobs_that_a_restore_has_lost_are_deleted(deployment: Deployment, tmp_path: Path) -> None:
+    store = SqliteStore(deployment.directory / "jobs.sqlite")
+    client = deployment.create_client()
+    store.back_up(tmp_path / "backup")
+    job_id = client.wait_for_job(client.submit_job(2)["job_id"])["job_id"]
+    deployment.stop_node("main")
+    store.restore(tmp_path / "backup")
+    deployment.restart_nodes("main")
+    assert client.get_job(job_id)["state"] == "failed"
+    samples = {series: scrape_metrics(deployment)[series] for series in ("coreset_is_leader", "coreset_lost_jobs")}
+    assert samples["coreset_lost_jobs"] == 1
+    # A new coordinator has no earlier sample from which a counter could increase.
+    check_alerts(tmp_path / "test.json", samples, samples, ["JobsLost"])
+    client.delete_job(job_id)
+    assert scrape_metrics(deployment)["coreset_lost_jobs"] == 0
 
 
 def test_dead_paused_and_misconfigured_nodes_are_named_without_a_job(deployment: Deployment) -> None:

@@ -59,8 +59,14 @@ bool have_same_timeline(const std::string& left_server, const std::string& right
   return parse_timeline(left_server) != 0 && parse_timeline(left_server) == parse_timeline(right_server);
 }
 
-// Whether `replica`, which sent `store`, has led before, and lacks the later term of another server. A copy that has
-// not led is a backup that an operator has just restored. `store_promise` precedes this recovery's seal.
+// Whether `replica` can be the job store that has led as `member`. A PostgreSQL server has any number of addresses.
+bool may_be_same_store(const proto::LogMember& replica, proto::LogMember member) {
+  if (have_same_timeline(replica.server(), member.server())) member.set_server(replica.server());
+  return is_same_member(replica, member);
+}
+
+// Whether `replica`, which sent `store`, may have led before, and lacks the later term of another server. A new file,
+// timeline or table is a backup that an operator has just restored. `store_promise` precedes this recovery's seal.
 bool is_former_server(const proto::LogReply& store, std::uint64_t store_promise, const proto::LogMember& replica,
                       const proto::LogSummary& best_log) {
   const proto::EpochEntry& last_entry = best_log.last_epoch_entry();
@@ -79,7 +85,7 @@ bool is_former_server(const proto::LogReply& store, std::uint64_t store_promise,
       known_entry.epoch() < store_promise) {
     return false;
   }
-  return std::ranges::any_of(best_log.job_stores(), std::bind_front(is_same_member, replica));
+  return std::ranges::any_of(best_log.job_stores(), std::bind_front(may_be_same_store, replica));
 }
 
 class Recovery {
@@ -97,6 +103,12 @@ class Recovery {
     const Survey probe = run_round(probe_request, configured_relays);
     const std::uint64_t store_promise = probe.round.replies.at(kJobStoreNode).promised_epoch();
     const bool needs_new_id = check_job_store(probe, store_promise);
+    if (needs_job_check(probe)) {
+      // A seal would interrupt the leader of the job store that has the jobs.
+      EntryChain chain;
+      read_entries(*probe.best_node, probe.get_best_reply(), chain);
+      check_jobs(probe, chain);
+    }
     const std::uint64_t epoch = options_.acquire_epoch(history_.max_promised_epoch + 1);
     history_.standby_reason.clear();
     if (needs_new_id) {
@@ -125,6 +137,7 @@ class Recovery {
       // The job store is near, and usually has the whole log.
       read_entries(kJobStoreNode, seal.round.replies.at(kJobStoreNode), log.chain);
       read_entries(*seal.best_node, seal.get_best_reply(), log.chain);
+      if (needs_job_check(seal)) check_jobs(seal, log.chain);
       if (!is_change_in_progress(start))
         *start.mutable_new_members() = seal.roster.substitute_members(start.old_members());
     } else {
@@ -284,15 +297,32 @@ class Recovery {
     }
   }
 
+  [[nodiscard]] bool may_stand_by() const { return !options_.forced || !options_.forced->discards_successor; }
+
+  // A job store without entries may be an unmounted volume or a wrong URL.
+  [[nodiscard]] bool needs_job_check(const Survey& survey) const {
+    return may_stand_by() && options_.count_lost_jobs && survey.best_node &&
+           survey.round.replies.at(kJobStoreNode).last().index() == 0;
+  }
+
+  void check_jobs(const Survey& survey, const EntryChain& chain) {
+    const std::size_t lost_job_count = options_.count_lost_jobs(chain);
+    if (lost_job_count == 0) return;
+    stand_by(survey.round.replies.at(kJobStoreNode),
+             fmt::format("its job store is empty, but the catalog log has job_count={} in that at {}; mount, configure "
+                         "or restore that store, and restart this coordinator. Only if it is lost and has no backup, "
+                         "run `coreset catalog-recover --discard-successor`",
+                         lost_job_count, survey.get_epoch_entry().new_members(0).location()));
+  }
+
   // Stands by if another job store has taken over the log. Returns whether this one needs a new ID to take it back.
   bool check_job_store(const Survey& survey, std::uint64_t store_promise) {
     if (!survey.best_node) return false;
     const proto::LogReply& store = survey.round.replies.at(kJobStoreNode);
     const proto::LogMember& member = survey.get_epoch_entry().new_members(0);
     const std::uint64_t last_epoch = survey.get_epoch_entry().epoch();
-    const bool may_stand_by = !options_.forced || !options_.forced->discards_successor;
     // Every coordinator of this job store seals it first.
-    if (may_stand_by && history_.led_epoch > 0 && last_epoch > std::max(store_promise, history_.led_epoch) &&
+    if (may_stand_by() && history_.led_epoch > 0 && last_epoch > std::max(store_promise, history_.led_epoch) &&
         member.location() == store.location()) {
       stand_by(store, fmt::format(
                           "a copy of its job store has led in epoch={}; stop the coordinators of one copy, and restart "
@@ -303,9 +333,9 @@ class Recovery {
     const bool has_replaced_id = member.replica_id() != store.replica_id() &&
                                  std::ranges::contains(job_stores, store.replica_id(), &proto::LogMember::replica_id);
     // At the member's own location, a replaced ID comes from a backup that has overwritten it.
-    if (may_stand_by && ((has_replaced_id && member.location() != store.location()) ||
-                         is_former_server(store, store_promise, survey.roster.make_members({})[0],
-                                          survey.get_best_reply().summary()))) {
+    if (may_stand_by() && ((has_replaced_id && member.location() != store.location()) ||
+                           is_former_server(store, store_promise, survey.roster.make_members({})[0],
+                                            survey.get_best_reply().summary()))) {
       stand_by(store,
                fmt::format("the catalog log has replaced its job store with that at {} ({}); to return to this "
                            "one, stop the other's coordinators and run `coreset catalog-recover --discard-successor`",

@@ -105,7 +105,7 @@ const CommandRegistration kRecover("catalog-recover", [](CLI::App& command) {
   command.add_flag("--accept-data-loss", options->accepts_data_loss,
                    "Continue even if only lost members may have the last commits");
   command.add_flag("--discard-successor", options->discards_successor,
-                   "Return to a replaced job store, and lose the jobs that only its successor has");
+                   "Lead on a replaced or empty job store, and lose the jobs that only the last one has");
   command.callback([options] {
     change_log(options->client, "POST", "/v1/catalog/recover",
                {{"lost_relays", options->relays},

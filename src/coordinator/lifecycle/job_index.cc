@@ -36,6 +36,7 @@ JobSummary summarize_job(const proto::JobRecord& record) {
                  .is_purged = record.has_purge_unix_ms(),
                  .has_versions = record.has_versions(),
                  .is_damaged = is_damaged_job(record),
+                 .is_lost = is_lost_job(record),
                  .coreset_job_id = record.result().coreset_job_id(),
                  .plan_source_job_id = record.plan_source_job_id(),
                  .start_job_id = get_start_job_id(record),

@@ -26,6 +26,7 @@ struct JobSummary {
   bool has_versions = false;
   // The kind of a damaged record is unknown, and its result may be intact.
   bool is_damaged = false;
+  bool is_lost = false;
   // The job whose pin has the rows of which this one may hold samples. Empty if it holds none.
   std::string sample_pin_job_id;
   // The jobs whose centers it needs, the source whose coreset it needs, and the job that stores its result's coreset.

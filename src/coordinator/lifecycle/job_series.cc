@@ -12,12 +12,6 @@
 namespace coreset {
 namespace {
 
-// The record of a lost or damaged job does not tell whether it was done.
-bool is_lost_job(const proto::JobRecord& record) {
-  return record.error_code() == std::to_underlying(ErrorCode::kDataLoss) &&
-         record.specification().parameters().k() == 0;
-}
-
 [[noreturn]] void refuse_lost_head(const std::string& series, const std::string& job_id, std::string_view cause) {
   throw Error(ErrorCode::kNotFound,
               "series={} continues from job_id={}, which {}; to keep the segment IDs, submit once with "

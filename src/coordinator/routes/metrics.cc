@@ -1,5 +1,6 @@
 #include "coordinator/routes/metrics.h"
 
+#include <algorithm>
 #include <boost/algorithm/string/replace.hpp>
 
 #include "api/job_json.h"
@@ -56,6 +57,13 @@ void add_job_metrics(MetricsWriter& writer, LifecycleStatistics statistics) {
   writer.add_sample(statistics.finished_total_bytes);
   writer.begin_metric("job_cross_region_bytes_total", "counter", "Bytes of those jobs between regions.");
   writer.add_sample(statistics.finished_cross_region_bytes);
+}
+
+void add_lost_job_metric(MetricsWriter& writer, JobLifecycle& lifecycle) {
+  const auto count = std::ranges::count_if(lifecycle.lock_partial_job_index()->list_jobs(),
+                                           [](const JobSummary* job) { return job->is_lost && !job->is_deleted; });
+  writer.begin_metric("lost_jobs", "gauge", "Undeleted jobs whose records the job store has lost or damaged.");
+  writer.add_sample(count);
 }
 
 void add_node_metrics(MetricsWriter& writer, const std::vector<NodeStatus>& nodes) {
@@ -159,7 +167,10 @@ std::string format_metrics(const ApiContext& context) {
     add_log_metrics(writer, probe_catalog_log(context.config, *context.leadership.log),
                     context.leadership.replicas->get_traffic());
     try {
-      if (is_store_up) add_dataset_metrics(writer, context.config, *term);
+      if (is_store_up) {
+        add_dataset_metrics(writer, context.config, *term);
+        add_lost_job_metric(writer, term->get_jobs().lifecycle);
+      }
     } catch (const Error&) {
       is_store_up = false;
     }

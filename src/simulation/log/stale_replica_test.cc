@@ -256,8 +256,9 @@ TEST(TimelineTest, FormerServerStandsByForASuccessorOnTheSameOrALaterTimeline) {
       world.clone_store("s0", "s1");
       world.get_node("s1").server = format_server("first", 1);
       restart_leader(world, leader, format_server("second", timeline));
-      Leader former{.store = "s1"};
-      EXPECT_THAT([&] { world.open_log(former); }, throws_error(ErrorCode::kConflict, "stands by"));
+      expect_standby(world, "s1");
+      world.get_node("s1").server = format_server("address that has never led", 1);
+      expect_standby(world, "s1");
     });
   }
 }
