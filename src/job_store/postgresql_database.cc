@@ -34,6 +34,10 @@ constexpr const char* kApplySettings =
     " set_config('synchronous_commit', CASE WHEN level IN ('off', 'local') THEN 'on' ELSE level END, true)"
     " FROM current_setting('synchronous_commit') AS level";
 
+// Applies between transactions. The server would otherwise close pooled connections, whose next transactions would
+// fail.
+constexpr const char* kDisableIdleTimeout = "SET idle_session_timeout = 0";
+
 // The shared lock excludes nothing; it marks the transactions that kAbortWriters finds.
 constexpr const char* kMarkWriter =
     "SELECT pg_advisory_xact_lock_shared(hashtext('coreset writer'), hashtext(current_schema()))";
@@ -156,6 +160,7 @@ class PostgresqlDatabase final : public Database {
         connection.execute_deferred("BEGIN ISOLATION LEVEL READ COMMITTED");
         connection.execute_deferred(kApplySettings, {timeouts.idle.count(), timeouts.lock.count()});
       }
+      if (is_new_connection) connection.execute_deferred(kDisableIdleTimeout);
       connection.send_statement(kSelectTimeline, {}, [&](const auto& rows) {
         const std::int64_t timeline = rows.at(0).get_integer(0);
         is_former_primary = timeline != 0 && timeline < server_.lock()->timeline;
