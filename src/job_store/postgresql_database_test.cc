@@ -7,8 +7,8 @@ namespace coreset {
 namespace {
 
 TEST(PostgresqlDatabaseTest, PooledConnectionHasNoIdleTimeout) {
-  const auto database = open_postgresql_database(PostgresqlServer::get_instance().get_connection_string() +
-                                                 " options=-cidle_session_timeout=1h");
+  const auto database =
+      open_postgresql_database(PostgresqlServer::get_instance().create_schema() + " options=-cidle_session_timeout=1h");
   // The second query reuses the connection.
   for (int index = 0; index < 2; ++index) {
     const std::vector<SqlRow> rows =
