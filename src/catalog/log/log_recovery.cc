@@ -59,6 +59,12 @@ bool have_same_timeline(const std::string& left_server, const std::string& right
   return parse_timeline(left_server) != 0 && parse_timeline(left_server) == parse_timeline(right_server);
 }
 
+// Whether the leader of `last_entry` has sealed this server, under any address, and stored that entry only on relays.
+bool has_only_seal(const proto::LogReply& store, std::uint64_t store_promise, const proto::EpochEntry& last_entry) {
+  return have_same_timeline(store.server(), last_entry.new_members(0).server()) &&
+         store_promise == last_entry.epoch() && store.summary().last_epoch_entry().epoch() < store_promise;
+}
+
 // Whether `replica` can be the job store that has led as `member`. A PostgreSQL server has any number of addresses.
 bool may_be_same_store(const proto::LogMember& replica, proto::LogMember member) {
   if (have_same_timeline(replica.server(), member.server())) member.set_server(replica.server());
@@ -80,11 +86,7 @@ bool is_former_server(const proto::LogReply& store, std::uint64_t store_promise,
     if (known_member.server().empty() && store.location() == last_entry.new_members(0).location())
       return parse_timeline(replica.server()) < parse_timeline(last_server);
   }
-  // The last leader has sealed this replica under another address, and has stored its EpochEntry only on relays.
-  if (have_same_timeline(replica.server(), last_server) && store_promise == last_entry.epoch() &&
-      known_entry.epoch() < store_promise) {
-    return false;
-  }
+  if (has_only_seal(store, store_promise, last_entry)) return false;
   return std::ranges::any_of(best_log.job_stores(), std::bind_front(may_be_same_store, replica));
 }
 
@@ -111,6 +113,8 @@ class Recovery {
     }
     const std::uint64_t epoch = options_.acquire_epoch(history_.max_promised_epoch + 1);
     history_.standby_reason.clear();
+    if (probe.best_node && has_only_seal(probe.round.replies.at(kJobStoreNode), store_promise, probe.get_epoch_entry()))
+      append_last_term(probe);
     if (needs_new_id) {
       peers_.call_replica(kJobStoreNode, make_request(proto::LogRequest::KIND_REPLACE_ID), options_.stop_token);
     }
@@ -350,6 +354,25 @@ class Recovery {
     // After kUnavailable, the client sends its forced recovery to the next coordinator.
     throw Error(options_.forced ? ErrorCode::kUnavailable : ErrorCode::kConflict, "this coordinator stands by: {}",
                 reason);
+  }
+
+  // Sends the job store the entries that the last leader would have sent it, in that leader's epoch. A seal overwrites
+  // the promise, and only these entries then show that the leader has used this server.
+  void append_last_term(const Survey& probe) {
+    EntryChain stored_chain;
+    read_entries(kJobStoreNode, probe.round.replies.at(kJobStoreNode), stored_chain);
+    EntryChain chain = stored_chain;
+    read_entries(*probe.best_node, probe.get_best_reply(), chain);
+    std::uint64_t index = stored_chain.get_entry_count();
+    while (!chain.has_position(stored_chain.get_position(index))) --index;
+    proto::LogRequest request =
+        make_request(proto::LogRequest::KIND_APPEND, chain.get_cluster_id(), probe.get_epoch_entry().epoch());
+    for (; index < chain.get_entry_count(); index += request.entries_size()) {
+      *request.mutable_previous() = chain.get_position(index);
+      *request.mutable_entries() = chain.list_entries(index, kMaxLogBatchBytes);
+      if (!peers_.call_replica(kJobStoreNode, request, options_.stop_token).is_accepted())
+        throw Error(ErrorCode::kUnavailable, "the catalog log of the job store changed during its recovery");
+    }
   }
 
   // Makes `chain` the log that `sealed` describes.

@@ -230,23 +230,45 @@ void restart_leader(LogWorld& world, Leader& leader, const std::string& server) 
   world.open_log(leader);
 }
 
+// The relays have the EpochEntry of a leader under the address "second", of which the job store has only the seal.
+void interrupt_takeover(LogWorld& world, Leader& leader) {
+  restart_leader(world, leader, format_server("first", 1));
+  world.get_scheduler().sleep_for(kRoundTimeout);
+  LogNode& store = world.get_node("s0");
+  const std::uint64_t first_epoch = store.disk.promised_epoch;
+  store.server = format_server("second", 1);
+  leader = {.store = "s0", .on_step = [&] { store.is_full = store.disk.promised_epoch > first_epoch; }};
+  // The relays are a write quorum.
+  world.open_log(leader);
+  EXPECT_EQ(store.disk.chain.get_epoch_entries().rbegin()->second.epoch(), first_epoch);
+  leader = {.store = "s0"};
+  world.get_scheduler().sleep_for(kRoundTimeout);
+  store.is_full = false;
+}
+
 TEST(TimelineTest, ServerLeadsAfterAnInterruptedTakeoverUnderAnotherAddress) {
   run_leader(3, [](LogWorld& world, Leader& leader) {
-    restart_leader(world, leader, format_server("first", 1));
-    world.get_scheduler().sleep_for(kRoundTimeout);
-    LogNode& store = world.get_node("s0");
-    const std::uint64_t first_epoch = store.disk.promised_epoch;
-    store.server = format_server("second", 1);
-    leader = {.store = "s0", .on_step = [&] { store.is_full = store.disk.promised_epoch > first_epoch; }};
-    // The relays are a write quorum.
-    world.open_log(leader);
-    ASSERT_EQ(store.disk.chain.get_epoch_entries().rbegin()->second.epoch(), first_epoch);
-    leader = {.store = "s0"};
-    world.get_scheduler().sleep_for(kRoundTimeout);
-    store.is_full = false;
+    interrupt_takeover(world, leader);
     restart_leader(world, leader, format_server("first", 1));
     world.commit_entry(*leader.log);
   });
+}
+
+TEST(TimelineTest, ServerLeadsAfterAnInterruptedTakeoverAndAFailedSeal) {
+  for (const char* address : {"first", "third"}) {
+    run_leader(3, [&](LogWorld& world, Leader& leader) {
+      interrupt_takeover(world, leader);
+      LogNode& store = world.get_node("s0");
+      const std::uint64_t second_epoch = store.disk.promised_epoch;
+      store.server = format_server(address, 1);
+      leader.on_step = [&] {
+        if (store.disk.promised_epoch > second_epoch) leader.unreachable_relays = {"r0", "r1", "r2"};
+      };
+      EXPECT_THAT([&] { world.open_log(leader); }, throws_error(ErrorCode::kUnavailable));
+      restart_leader(world, leader, format_server(address, 1));
+      world.commit_entry(*leader.log);
+    });
+  }
 }
 
 TEST(TimelineTest, FormerServerStandsByForASuccessorOnTheSameOrALaterTimeline) {
