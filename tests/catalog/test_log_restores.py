@@ -389,6 +389,24 @@ def test_former_primary_stands_by_once_the_promoted_server_has_shown_a_job(tmp_p
         assert not cluster.wait_for_recovery("main")
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="every response about jobs waits for the new timeline")
+def test_earlier_result_is_served_after_a_promotion_without_a_quorum(tmp_path):
+    with LogCluster(tmp_path, 1, "postgresql") as cluster:
+        server = cluster.stores["main"].server
+        cluster.start_nodes()
+        cluster.ingest_rows("site-0", "monday")
+        path = f"/v1/jobs/{cluster.run_job()['job_id']}/report.json"
+        cluster.kill_nodes("relay-0")
+        server.crash()
+        (server.directory / "data/standby.signal").touch()
+        server.start()
+        server.promote_replica()
+        # Unlike a recent report, a listing reads the job store, and so sees the new timeline.
+        wait_until(lambda: "cannot use PostgreSQL" not in cluster.send_request("main", "/v1/jobs")[1])
+        status, body = cluster.send_request("main", path)
+        assert status == 200, body
+
+
 @pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="only a recovery shows that the missing relay has no later log"
 )
