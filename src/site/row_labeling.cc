@@ -13,6 +13,7 @@
 #include "features/column_transform.h"
 #include "features/original_units.h"
 #include "model/label_updater.h"
+#include "sample_index/index_format.h"
 #include "site/earlier_labels.h"
 #include "site/row_scan.h"
 
@@ -284,8 +285,22 @@ double compute_rounding_cost(std::span<const double> columns, const proto::RowTr
   return transform.should_normalize() ? cost / (2 * transform.scales_size()) : cost;
 }
 
+// Returns the largest root mean square of a column, without the outliers.
+double find_inlier_magnitude(const Snapshot& snapshot) {
+  ColumnMoments moments;
+  for (const SnapshotSegment& segment : snapshot.list_segments()) {
+    ColumnMoments inliers = decode_summary(segment.summary).inliers;
+    std::ranges::transform(inliers.means, segment.origin, inliers.means.begin(), std::plus());
+    merge_moments(moments, inliers);
+  }
+  double max_square = 0;
+  for (const auto [mean, scatter] : std::views::zip(moments.means, moments.scatters))
+    max_square = std::max(max_square, mean * mean + scatter / moments.weight);
+  return std::sqrt(max_square);
+}
+
 // Returns each column's median magnitude among the task's centers, in the units of the source rows.
-std::vector<double> find_center_magnitudes(const LabelingTask& task, double max_magnitude) {
+std::vector<double> find_center_magnitudes(const LabelingTask& task, const Snapshot& snapshot) {
   auto model = make_model(
       parse_as_float64(task.centers.centers(), task.setup.has_float64_centers(), task.setup.dimension(), "centers"),
       task.transform);
@@ -303,19 +318,20 @@ std::vector<double> find_center_magnitudes(const LabelingTask& task, double max_
   // Unit centers lack the rows' length.
   if (const double largest = std::ranges::max(magnitudes);
       transform.is_cosine && transform.means.empty() && largest > 0) {
-    for (double& magnitude : magnitudes) magnitude *= max_magnitude / largest;
+    const double factor = find_inlier_magnitude(snapshot) / largest;
+    for (double& magnitude : magnitudes) magnitude *= factor;
   }
   return magnitudes;
 }
 
 // A distant row's own error changes no label, so each column's is limited to that of values near the centers.
-double compute_center_rounding_cost(std::vector<double> columns, const LabelingTask& task,
-                                    const proto::SiteVersion& version) {
+double compute_center_rounding_cost(std::vector<double> columns, const LabelingTask& task, const Snapshot& snapshot) {
   constexpr double kMaxSquaredRelativeError = 0x1p-48;
   if (columns.empty()) return 0;
-  const std::vector<double> magnitudes = find_center_magnitudes(task, version.max_magnitude());
+  const std::vector<double> magnitudes = find_center_magnitudes(task, snapshot);
   for (auto [error_sum, magnitude] : std::views::zip(columns, magnitudes))
-    error_sum = std::min(error_sum, kMaxSquaredRelativeError * version.total_weight() * magnitude * magnitude);
+    error_sum =
+        std::min(error_sum, kMaxSquaredRelativeError * snapshot.get_version().total_weight() * magnitude * magnitude);
   if (!task.transform.should_normalize() || !task.transform.means().empty())
     return compute_rounding_cost(columns, task.transform);
   const double length = compute_norm(magnitudes);
@@ -335,7 +351,7 @@ proto::LabelSummary label_rows(const Snapshot& snapshot, const LabelingTask& tas
     throw Error(ErrorCode::kCancelled, "job_id={} was cancelled", task.job_id);
   }
   summary.set_rounding_cost(compute_rounding_cost(rounding_errors, task.transform));
-  summary.set_center_rounding_cost(compute_center_rounding_cost(rounding_errors, task, snapshot.get_version()));
+  summary.set_center_rounding_cost(compute_center_rounding_cost(rounding_errors, task, snapshot));
   return summary;
 }
 

@@ -7,6 +7,8 @@
 **Fix.** The error is also compared with the mean cost of the job that made the centers. For that, each column's error is limited to what values as large as the median center's can have.
 Without the limit, one row of 3·10¹⁴ among small values would refuse a day whose labels are all right.
 
+Under cosine distance the rows' length comes from the inliers. The first version took the largest magnitude, which a large fill value sets.
+
 **Not covered.** The centers of an exact fit have no cost to compare with. One rounded partition among thousands stays below the limit, as it does in a clustering job.
 
 **Tests.** `test_float32_limits.py`.

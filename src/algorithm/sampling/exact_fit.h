@@ -13,6 +13,8 @@ namespace coreset {
 struct ExactFit {
   Float64Matrix centers;
   std::vector<double> weights;
+  // Bounds the unscaled cost of the source rows.
+  double rounding_cost = 0;
 };
 
 // Returns the fit if the cost of `clusters` is 0 apart from rounding to float32, and there is no sign that rounding has

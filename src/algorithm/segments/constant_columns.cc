@@ -1,6 +1,7 @@
 #include "algorithm/segments/constant_columns.h"
 
 #include <algorithm>
+#include <cmath>
 #include <limits>
 #include <tuple>
 #include <utility>
@@ -27,14 +28,18 @@ void extend_bounds(Float64MatrixView rows, ColumnBounds& bounds) {
   }
 }
 
-std::optional<double> find_majority_value(Float64MatrixView centers, std::size_t column, double negligible_cost) {
-  std::vector<double> values(centers.row_count);
-  for (std::size_t row = 0; row < centers.row_count; ++row) values[row] = centers.get_row(row)[column];
-  // If every segment has a center for its late rows too, the later time counts.
-  std::ranges::sort(values, std::greater());
-  for (const auto [high, low] :
-       std::views::zip(values, values | std::views::drop(std::max(kMinAgreeingCount - 1, (values.size() - 1) / 2)))) {
-    if ((high - low) * (high - low) <= negligible_cost) return high;
+std::optional<double> find_majority_value(SizedCenters sized, std::size_t column, double negligible_cost) {
+  std::vector<std::pair<double, double>> values(sized.centers.row_count);  // With their sizes.
+  for (std::size_t row = 0; row < values.size(); ++row)
+    values[row] = {sized.centers.get_row(row)[column], sized.sizes.empty() ? 1 : sized.sizes[row]};
+  std::ranges::sort(values);
+  const double min_size =
+      (1 - kMinStationaryShare) * std::ranges::fold_left(std::views::values(values), 0.0, std::plus());
+  double size = 0;
+  for (std::size_t first = 0, last = 0; last < values.size(); ++last) {
+    size += values[last].second;
+    while (values[last].first - values[first].first > std::sqrt(negligible_cost)) size -= values[first++].second;
+    if (size > min_size && last - first + 1 >= kMinAgreeingCount) return values[last].first;
   }
   return std::nullopt;
 }
@@ -91,8 +96,8 @@ std::vector<std::size_t> find_changed_constants(Float64MatrixView centers, Float
   return columns;
 }
 
-std::optional<double> find_majority_shift(Float64MatrixView centers, Float64MatrixView others, std::size_t column) {
-  const double negligible_cost = kNegligibleCostShare * std::ranges::min(find_neighbor_costs(centers));
+std::optional<double> find_majority_shift(SizedCenters centers, SizedCenters others, std::size_t column) {
+  const double negligible_cost = kNegligibleCostShare * std::ranges::min(find_neighbor_costs(centers.centers));
   const std::optional<double> value = find_majority_value(centers, column, negligible_cost);
   const std::optional<double> other_value = find_majority_value(others, column, negligible_cost);
   return value && other_value ? std::optional(*other_value - *value) : std::nullopt;

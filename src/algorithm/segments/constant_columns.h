@@ -13,6 +13,8 @@ namespace coreset {
 
 // A squared distance is negligible up to this share of the least one between two centers.
 inline constexpr double kNegligibleCostShare = 0.01;
+// Fewer rows at an earlier center, as a share of those with its label, may be late rows of a segment that has moved.
+inline constexpr double kMinStationaryShare = 0.2;
 
 // Returns each center's nearest other one, or kNoCenter if there is only one.
 [[nodiscard]] std::vector<std::uint32_t> find_neighbors(Float64MatrixView centers);
@@ -25,9 +27,12 @@ inline constexpr double kNegligibleCostShare = 0.01;
 // these columns together are negligible, and `others` lie far outside each range, by a distance that is not.
 [[nodiscard]] std::vector<std::size_t> find_changed_constants(Float64MatrixView centers, Float64MatrixView others);
 
-// Returns by how much `column` has advanced if at least half of `centers` agree in it, and of `others` too. That is a
-// changed constant with exceptions, such as the time of late rows.
-[[nodiscard]] std::optional<double> find_majority_shift(Float64MatrixView centers, Float64MatrixView others,
-                                                        std::size_t column);
+struct SizedCenters {
+  Float64MatrixView centers;
+  std::span<const double> sizes;  // Empty if they are unknown. They then count as equal.
+};
+
+// Returns by how much `column` has advanced if it is constant in `centers` and in `others`, apart from late rows.
+[[nodiscard]] std::optional<double> find_majority_shift(SizedCenters centers, SizedCenters others, std::size_t column);
 
 }  // namespace coreset

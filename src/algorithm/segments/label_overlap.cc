@@ -19,8 +19,6 @@ namespace {
 
 // A segment contains a point that is within this many of its standard deviations along the line to that point.
 constexpr double kMaxDeviationCount = 3;
-// Fewer rows at an earlier center, as a share of those with its label, may be late rows of a segment that has moved.
-constexpr double kMinStationaryShare = 0.2;
 // A new segment's rows have an earlier label too. They count so little that they leave a smaller neighbor its ID.
 constexpr double kNewSegmentWeight = 0.05;
 // An unchanged center's own overlap counts twice, plus this many mean rows, so that sampling noise cannot take its ID.

@@ -163,9 +163,12 @@ SegmentMatching match_segments(WeightedRows rows, EarlierSegments earlier, Float
   if (const bool is_standardized = is_already_standardized(rows, earlier, centers);
       is_standardized || !overlap.is_valid()) {
     const std::array columns = overlap.find_mismatch_columns();
+    std::vector<double> sizes(centers.get_row_count());
+    for (const auto [label, weight] : std::views::zip(labels, rows.weights)) sizes[label] += weight;
     for (const std::size_t column : columns) {
       const std::optional<double> shift =
-          find_majority_shift(scale_columns(previous, factors), scale_columns(centers.get_view(), factors), column);
+          find_majority_shift({scale_columns(previous, factors), earlier.sizes},
+                              {scale_columns(centers.get_view(), factors), sizes}, column);
       if (!shift || is_standardized || factors[column] == 0) continue;
       Float64Matrix shifted(previous);
       for (std::size_t id = 0; id < previous.row_count; ++id) shifted.get_row(id)[column] += *shift / factors[column];

@@ -22,6 +22,8 @@ struct EarlierSegments {
   double mean_cost = 0;
   // Empty, or what `centers` would be if the caller's initial centers were already standardized.
   Float64Matrix centers_if_standardized;
+  // Empty, or the weight of each segment's rows. Empty if there are `erased_ids`.
+  std::vector<double> sizes;
   // In ascending order, the IDs whose centers are unknown. They go to the remaining centers, and count as relocated.
   std::vector<std::uint32_t> erased_ids;
 };

@@ -149,6 +149,7 @@ Float64Matrix keep_segment_ids(Float64MatrixView centers, const SourceJob& sourc
   const Float64Matrix previous = convert_centers(source, transform);
   EarlierSegments earlier{.centers = scale_centers(previous, value_scale),
                           .mean_cost = compute_mean_cost(source.result) * value_scale * value_scale,
+                          .sizes = {std::from_range, source.result.cluster_sizes()},
                           .erased_ids = source.erased_ids};
   // The earlier labels need the scales, which centers from a file lack, or the rows' lengths, which unit rows lack.
   bool has_earlier_units = previous_transform.scales_size() == transform.scales_size();
@@ -239,7 +240,7 @@ FinishedCenters finish_centers(const proto::JobSetup& job, const proto::RowTrans
   scale_values(centers.get_mutable_view(), 1 / value_scale);
   const std::vector<double>& weights = exact_fit ? exact_fit->weights : clusters.weights;
   result.mutable_cluster_sizes()->Assign(weights.begin(), weights.end());
-  if (exact_fit) result.mutable_exact_fit();
+  if (exact_fit) result.mutable_exact_fit()->set_rounding_cost(exact_fit->rounding_cost);
   if (warm_start != nullptr)
     centers = keep_segment_ids(centers, *warm_start, transform, coreset, value_scale, noise_cost, result);
   return {std::move(centers), std::move(result)};

@@ -21,7 +21,7 @@ namespace coreset {
 struct FinishedCenters {
   // Without the value scale, in the order of the IDs of `warm_start`.
   Float64Matrix centers;
-  // Has only the cluster sizes, the drift, and an empty exact_fit if there is one.
+  // Has only the cluster sizes, the drift, and the squared rounding errors of an exact fit.
   proto::JobResult result;
 };
 

@@ -117,7 +117,7 @@ proto::JobResult cluster_rows(JobOperation& operation, RegionClients& regions, s
   const double cost_factor = transform.should_normalize() ? 0.5 : 1;
   if (result.has_exact_fit()) {
     result.mutable_exact_fit()->set_center_count(result.center_count());
-    result.mutable_exact_fit()->set_rounding_cost(cost_factor * estimate_rounding_cost(job, measured));
+    result.mutable_exact_fit()->set_rounding_cost(cost_factor * result.exact_fit().rounding_cost());
   }
   result.set_estimated_cost(cost_factor * result.estimated_cost());
   return result;
