@@ -217,8 +217,17 @@ def test_paused_local_export_does_not_replace_a_later_one(fleet, rows):
     assert pq.read_table(path).num_rows == 200
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a local ingest takes its base after the listing")
-def test_drop_holds_against_a_local_ingest_that_is_listing_its_inputs(fleet, rows):
+@pytest.mark.parametrize(
+    ("command_name", "expected_outcome"),
+    [("drop", (8, [DAY_2])), ("delete", (8, [])), ("ingest", (0, [DAY_1, DAY_2])), ("replace", (0, [DAY_1, DAY_3]))],
+)
+def test_drop_holds_against_a_local_ingest_that_is_listing_its_inputs(fleet, rows, command_name, expected_outcome):
+    commands = {
+        "drop": lambda: fleet.finish_operation(fleet.client.drop_partitions(before=DAY_2)),
+        "delete": lambda: fleet.client.delete_dataset("default"),
+        "ingest": lambda: fleet.ingest_rows(A, rows[20:30], partition=DAY_1),
+        "replace": lambda: fleet.ingest_rows(A, rows[20:30], partition=DAY_3, replace=True),
+    }
     fleet.ingest_rows(A, rows[:10], partition=DAY_2)
     path = write_table(fleet.input_root / "day" / "part-0.parquet", embedding=rows[10:20].tolist())
     metadata = pq.read_metadata(path)
@@ -232,11 +241,11 @@ def test_drop_holds_against_a_local_ingest_that_is_listing_its_inputs(fleet, row
                 wait_until(lambda: fcntl.fcntl(summary, fcntl.F_GETLEASE) != fcntl.F_WRLCK)
                 ingest.send_signal(signal.SIGSTOP)
                 fcntl.fcntl(summary, fcntl.F_SETLEASE, fcntl.F_UNLCK)
-                fleet.finish_operation(fleet.client.drop_partitions(before=DAY_2))
+                commands[command_name]()
             finally:
                 ingest.send_signal(signal.SIGCONT)
-    if (outcome := (ingest.returncode, fleet.list_partition_names()[0])) != (8, [DAY_2]):
-        pytest.fail(f"the ingest has outcome={outcome}, expected a refusal")
+    names = fleet.list_partition_names()
+    assert (ingest.returncode, names[0] if names else []) == expected_outcome
 
 
 def test_export_replaces_the_output_of_another_cluster(fleet):

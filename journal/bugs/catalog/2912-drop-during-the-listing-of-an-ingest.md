@@ -1,10 +1,13 @@
-# A drop during a local ingest's listing does not hold (open)
+# A drop during a local ingest's listing did not hold
 
-**Found by** an independent test of the core, from the code. The ingest exits with 0, and adds the dropped day.
+**Found by** an independent test of the core, from the code. The ingest exited with 0, and added the dropped day. So it did after a deletion of the dataset.
 
-**Cause.** A local ingest lists its inputs before it takes the writer lock and its base. An operation has its base from its start.
+**Cause.** A local ingest listed its inputs before it took the writer lock and its base. An operation has its base from its start.
 
-**Possible fix.** Read the log's index before the listing, and refuse a name that was dropped after it. That index cannot replace the base: two ingests that queue for one disk would then refuse each other.
-It costs one more request, and a wrong path would be reported only once a coordinator answers.
+**Fix.** The ingest reads the log's index before the listing. The catalog refuses a name that a drop, a deletion or a retirement has covered since.
 
-**Test.** `test_drop_holds_against_a_local_ingest_that_is_listing_its_inputs`, a strict expected failure.
+**Rejected.** That index as the base. Two ingests that queue for one disk would refuse each other, so an ingest or a `--replace` that ends during the listing still counts as earlier.
+
+**Cost.** One more request, which commits nothing. A wrong path is reported only once a coordinator answers.
+
+**Test.** `test_drop_holds_against_a_local_ingest_that_is_listing_its_inputs`.

@@ -35,6 +35,12 @@ bool is_named(const SiteState& site, std::string_view name, std::uint64_t base_i
                      [&](const auto& entry) { return is_dropped_before(name, entry.second); });
 }
 
+// Whether a drop, a deletion or a retirement that started after `base_index` has covered the name.
+bool is_removed(const SiteState& site, std::string_view name, std::uint64_t base_index) {
+  return site.touch_all_index > std::max(base_index, site.replacement_index) ||
+         (site.find_current_partition(name) == nullptr && is_named(site, name, base_index));
+}
+
 // Whether a deletion, a retirement or a replacement has covered all names of the site after `index`. The calls for
 // tables have their own order among themselves.
 bool has_later_removal(const DatasetCatalog& dataset, const CommandInput& input, std::uint64_t index) {
@@ -264,7 +270,8 @@ void check_not_late(const CommandInput& input, const CommandDifference& differen
                 describe_operation(input), command.if_version(), site.version);
   }
   for (const std::string_view name : list_changed_names(difference)) {
-    if (site.touch_all_index > command.base_index() || is_named(site, name, command.base_index())) {
+    if (site.touch_all_index > command.base_index() || is_named(site, name, command.base_index()) ||
+        (command.has_listing_index() && is_removed(site, name, command.listing_index()))) {
       throw Error(ErrorCode::kConflict,
                   "{}: another command named partition={} while this one ran; nothing was changed. Check `coreset "
                   "partitions`, and repeat the command",

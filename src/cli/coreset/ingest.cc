@@ -43,6 +43,14 @@ std::vector<IngestInput> make_inputs(const std::vector<std::filesystem::path>& f
   return inputs;
 }
 
+std::uint64_t fetch_log_index(const ClusterConfig& config, ApiClient& client, const std::string& site,
+                              const SiteIngestOptions& options) {
+  const SegmentStore store = open_holder_store(config, site, options.replica_of, nullptr);
+  check_daemon_marker(config, site);
+  validate_name("dataset", options.dataset);
+  return SiteCatalog(client, options.dataset, store.get_site(), site).send_request({}).position().index();
+}
+
 IngestReport run_request(const ClusterConfig& config, ApiClient& client, const std::string& site, IngestRequest request,
                          const SiteIngestOptions& options) {
   SegmentStore store = open_holder_store(config, site, options.replica_of, &client,
@@ -108,6 +116,8 @@ IngestReport ingest_paths(const ClusterConfig& config, ApiClient& client, const 
                           std::vector<std::filesystem::path> paths, const std::optional<std::string>& partition,
                           SiteIngestOptions options) {
   for (std::filesystem::path& path : paths) path = normalize_location(path);
+  // An operation has its base from its start.
+  if (options.operation_id.empty()) options.listing_index = fetch_log_index(config, client, site, options);
   check_parquet_summaries(paths);
   const RowPredicate has_rows = make_row_predicate(options.reader);
   std::vector<PartitionFiles> partitions;

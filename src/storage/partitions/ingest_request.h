@@ -57,6 +57,8 @@ struct IngestOptions {
   std::string key;
   // Refuses the ingest if a later version of the site has changed one of its partitions.
   std::optional<std::uint64_t> if_version;
+  // See proto::Command.
+  std::optional<std::uint64_t> listing_index;
   // Set if the ingest is an attempt at that operation; see proto::Command.
   std::string operation_id;
   // Fails with kDeadlineExceeded if another writer holds the lock for this long without changing a file.

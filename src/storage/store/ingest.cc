@@ -79,6 +79,7 @@ class Ingest {
         held_(dataset.list_current_headers()),
         command_(make_command(context_.runtime, base_index, options_.key, options_.if_version)) {
     command_.set_operation_id(options_.operation_id);
+    if (options_.listing_index) command_.set_listing_index(*options_.listing_index);
     const bool is_unnamed = request.partitions.empty() || options_.should_append;
     report_.is_append = is_unnamed && !options_.should_replace;
     command_.set_is_append(report_.is_append);
