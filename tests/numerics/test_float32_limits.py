@@ -1,6 +1,9 @@
 """float64 values that float32 merges, separates or cannot represent."""
 
+from contextlib import suppress
+
 import numpy as np
+import pyarrow as pa
 import pytest
 from fleet import make_rows
 
@@ -103,3 +106,47 @@ def test_assign_accepts_a_later_row_whose_own_rounding_is_large(fleet, options):
     fleet.ingest_rows(fleet.A, rows, partition="2")
     report = fleet.finish_job(fleet.client.assign_labels(job_id, newest=True, allow_empty_sites=True))
     assert sum(report["cluster_sizes"]) == 10000
+
+
+def run_weighted_job(fleet, weights):
+    rows = np.random.default_rng(0).normal(size=(len(weights), 40))
+    table = pa.table({"vector": list(rows), "weight": weights})
+    fleet.ingest_rows(fleet.A, table, weight_column="weight", partition="1")
+    return fleet.run_job(3, allow_empty_sites=True)
+
+
+def test_total_weight_near_the_range_of_float32_is_exact_or_refused_by_name(fleet):
+    assert run_weighted_job(fleet, np.full(20_000, 4.5e32))["total_weight"] == pytest.approx(9e36)
+    with pytest.raises(coreset.InvalidArgumentError, match=r"total_weight=6e\+42.*divide the weights"):
+        run_weighted_job(fleet, np.full(20_000, 3e38))
+
+
+@pytest.mark.xfail(strict=True, raises=coreset.InvalidArgumentError, reason="a light row is decoded out of range")
+def test_job_accepts_weights_that_differ_by_37_orders_of_magnitude(fleet):
+    weights = np.where(np.arange(20_000) % 100 == 0, 1, 1e-37)
+    assert run_weighted_job(fleet, weights)["total_weight"] == pytest.approx(200)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an exact fit ignores errors far below its distances")
+@pytest.mark.parametrize(
+    "partitions",
+    [[[9e6 + 0.1, 9e6 + 0.4, 0]], [[20300111, 0], [20300112, 0]]],
+    ids=["fractions", "partitions"],
+)
+def test_close_values_beside_a_fill_value_share_no_center_at_a_cost_of_0(fleet, partitions):
+    with suppress(coreset.InvalidArgumentError):
+        for index, values in enumerate(partitions):
+            fleet.ingest_rows(fleet.A, np.repeat(values, 300)[:, None].astype(np.float64), partition=str(index))
+        report = fleet.run_job(3, allow_empty_sites=True)
+        assert report["center_count"] == 3 or report["estimated_cost"] > 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an exact fit has no cost to compare the errors with")
+def test_assign_with_an_exact_fit_notices_a_fill_value_that_rounds_dates(fleet):
+    dates = 20300101 + np.arange(400)[:, None] % 4
+    fleet.ingest_rows(fleet.A, dates, partition="1")
+    job_id = fleet.run_job(4, allow_empty_sites=True)["job_id"]
+    fleet.ingest_rows(fleet.A, np.r_[dates, [[0]]], partition="2")
+    with suppress(coreset.InvalidArgumentError):
+        report = fleet.finish_job(fleet.client.assign_labels(job_id, newest=True, allow_empty_sites=True))
+        assert sorted(report["cluster_sizes"]) == [200, 200, 200, 201]

@@ -394,6 +394,12 @@ MeasureOutcome merge_measurements(std::span<const proto::RowMeasurement> parts, 
   check_argument(total_weight > 0 && std::isfinite(cost),
                  "cannot cluster dataset={}: total_weight={} and cost={}, expected a positive weight and a finite cost",
                  job.dataset(), total_weight, cost);
+  // proto::AnchorWeights has float32 totals, which are estimates and so need a margin.
+  constexpr double kMaxTotalWeight = 1e37;
+  check_argument(total_weight <= kMaxTotalWeight,
+                 "cannot cluster dataset={}: total_weight={:.3g}, expected at most {:g}; divide the weights by a "
+                 "constant, which does not change the centers",
+                 job.dataset(), total_weight, kMaxTotalWeight);
   const double offset_cost = plan.inlier_weight() * compute_sketch_distance(compute_first_seed(job, plan), {});
   plan.set_has_float32_sketches(compute_value_scale(job.max_magnitude()) == 1 &&
                                 offset_cost + plan.outlier_cost() <= kMaxFloat32OffsetRatio * plan.inlier_cost());
