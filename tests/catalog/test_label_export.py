@@ -1,10 +1,14 @@
 """`export-labels` at a holder that did not serve the assign job."""
 
+import signal
+import subprocess
+
 import pyarrow.parquet as pq
 import pytest
 from fleet import make_rows, write_table
 
 import coreset
+from harness.product import build_command
 
 
 @pytest.mark.parametrize("options", [{}, {"standardize": True, "metric": "cosine"}], ids=["plain", "transformed"])
@@ -123,3 +127,16 @@ def test_reused_labels_equal_computed_ones_and_survive_the_purge_of_another_part
     assert reused_labels == fleet.read_labels(expected["job_id"], fleet.A)
     for member in ("digest", "exact_cost", "cluster_sizes"):
         assert reused[member] == expected[member]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a later export to that path removes the file")
+def test_killed_export_leaves_no_file(fleet, tmp_path):
+    fleet.ingest_everywhere(1000)
+    job_id = fleet.finish_job(fleet.client.assign_labels(fleet.run_job()["job_id"]))["job_id"]
+    (output_directory := tmp_path / "output").mkdir()
+    options = {"config": fleet.config_path, "site": fleet.A, "output": output_directory / "labels.parquet"}
+    # The kernel kills the process at its first write beyond that size.
+    command = ["prlimit", "--fsize=1000", "--core=0", *build_command("export-labels", job_id, **options)]
+    if (exit_status := subprocess.run(command, capture_output=True, check=False).returncode) != -signal.SIGXFSZ:
+        pytest.fail(f"the export has exit_status={exit_status}, expected SIGXFSZ")
+    assert not list(output_directory.iterdir())

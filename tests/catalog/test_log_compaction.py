@@ -103,3 +103,15 @@ def test_reports_list_expired_files_until_their_jobs_are_deleted(tmp_path):
 
         cluster.wait_for_members()
         assert cluster.create_client().fetch_report(report["job_id"])["versions"][0]["partitions"] == [partition]
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the checksums of the files have expired")
+def test_purge_after_a_compaction_refuses_one_file_under_another_name(tmp_path):
+    with open_cluster(tmp_path) as cluster:
+        cluster.start_nodes()
+        ingest_day(cluster, 1)
+        cluster.run_command("drop-partition", 1, site="site-0")
+        wait_for_compaction(cluster)
+        cluster.run_command("drop-partition", 1, site="site-0", purge=True)
+        with pytest.raises(CommandError, match="was purged"):
+            cluster.run_command("ingest", cluster.directory / "files-1/part-00000.npy", site="site-0", partition=2)

@@ -1,5 +1,6 @@
 """A job waits for a day that is missing from its window."""
 
+import pytest
 from blocked_jobs import wait_for_end_or_blocking_reason
 from fleet import make_rows
 
@@ -31,3 +32,20 @@ def test_night_whose_first_day_was_dropped_is_refused_without_waiting(fleet):
     job = fleet.client.submit_job(2, series="nightly", first_partition="2030-01-01", last_partition="2030-01-02")
     assert wait_for_end_or_blocking_reason(fleet.client, job, "which was dropped") == "refused"
     assert fleet.run_job(series="nightly", first_partition="2030-01-02")["point_count"] == 150
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only steps of days and small counters are recognized")
+@pytest.mark.parametrize("name_format", ["2030-01-01T{:02}", "3001{:02}"], ids=["hours", "two-digit-year"])
+def test_job_waits_for_a_skipped_name_inside_its_bounds(fleet, name_format):
+    first, second, skipped, last = map(name_format.format, (1, 2, 3, 4))
+    for seed, name in enumerate((first, second, last)):
+        fleet.ingest_everywhere(10 + seed, partition=name)
+    job = fleet.client.submit_job(2, first_partition=first, last_partition=last)
+    assert wait_for_end_or_blocking_reason(fleet.client, job, skipped) != "done"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a name without a year may be a site's own batch number")
+def test_job_without_bounds_waits_for_a_numbered_day_that_most_sites_lack(fleet):
+    fleet.ingest_everywhere(10, partition="day1")
+    fleet.ingest_rows(fleet.A, make_rows(20), partition="day2")
+    assert wait_for_end_or_blocking_reason(fleet.client, fleet.client.submit_job(2), "day2") != "done"

@@ -1,5 +1,7 @@
 """An append that repeats a stored file's rows is refused, and one that only resembles them is not."""
 
+from contextlib import suppress
+
 import numpy as np
 import pandas as pd
 import pytest
@@ -58,3 +60,17 @@ def test_appends_that_share_ids_or_frequent_rows_are_added(fleet, tmp_path, has_
         # A file of one row is repeated by any row with its ID and its values.
         frame = make_frame(batch, has_ids, first_id=-1 if len(batch) == 1 else 0)
         assert append_files(fleet, tmp_path / str(index), [frame]) == len(batch)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an append is only compared with whole files")
+@pytest.mark.parametrize(
+    ("has_ids", "repeat_rows"),
+    [(True, lambda frame: frame[:50]), (False, lambda frame: frame[::-1].round(3))],
+    ids=["part", "rounded-and-reordered"],
+)
+def test_append_counts_no_stored_row_twice(fleet, tmp_path, has_ids, repeat_rows):
+    frame = make_frame(make_rows(200), has_ids)
+    append_files(fleet, tmp_path / "day", [frame[:100]], partition="day")
+    with suppress(coreset.ConflictError):
+        append_files(fleet, tmp_path / "late", [repeat_rows(frame[:100]), frame[100:]], partition="day", append=True)
+    assert fleet.client.list_partitions()[0]["row_count"] in (100, 200)

@@ -25,6 +25,17 @@ def test_drop_before_keeps_a_later_date_with_a_trailing_year(fleet, names):
     assert names[1] in fleet.list_partition_names()[0]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="names of one command have no order of ingest")
+@pytest.mark.parametrize("names", [("12-31", "01-01"), ("31-03-30", "30-04-30")], ids=["no-year", "month-ends"])
+def test_drop_before_keeps_the_later_of_two_days_that_one_command_added(fleet, tmp_path, names):
+    for seed, name in enumerate(names):
+        write_table(tmp_path / f"table/dt={name}/part-0.parquet", embedding=make_rows(3, seed).tolist())
+    fleet.ingest_rows(fleet.A, tmp_path / "table")
+    with suppress(coreset.InvalidArgumentError):
+        fleet.finish_operation(fleet.client.drop_partitions(before=names[0], sites=[fleet.A]))
+    assert names[1] in fleet.list_partition_names()[0]
+
+
 def test_drop_before_accepts_hours_whose_digits_resemble_a_year(fleet):
     names = ["29122000", "29122001", "30012000", "30012001"]  # YYMMDDHH
     drop_before(fleet, names, names[2])

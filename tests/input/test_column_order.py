@@ -1,5 +1,7 @@
 """Labels follow the order of the input's rows, and features the names of the model."""
 
+from contextlib import suppress
+
 import numpy as np
 import pandas as pd
 import pytest
@@ -60,6 +62,18 @@ def test_column_order_of_one_csv_without_a_header_does_not_apply_to_others(rows,
             model.predict(tmp_path / "reversed.csv", feature_columns=reversed_names), expected_labels
         )
         coreset.ingest_rows(pd.DataFrame(rows[:100] + 1, columns=COLUMN_NAMES), **options)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a dataset with two column orders records neither")
+def test_model_of_files_in_two_column_orders_does_not_read_them_by_position(fleet, rows, tmp_path):
+    for site, shift in ((fleet.A, 1), (fleet.B, 2)):
+        np.savetxt(path := tmp_path / f"{shift}.csv", np.roll(rows, shift, axis=1), delimiter=",")
+        fleet.ingest_rows(site, path, feature_columns=[f"f{(index + shift) % 6}" for index in range(6)])
+    fleet.ingest_rows(fleet.C, rows[:0])
+    model = coreset.CoresetKMeans(4).fit(coreset.Dataset(fleet.client))
+    expected_labels = model.predict(rows)
+    with suppress(coreset.InvalidArgumentError):
+        np.testing.assert_array_equal(model.predict(tmp_path / "1.csv"), expected_labels)
 
 
 def test_model_of_reordered_columns_without_a_header_needs_the_option(frame, tmp_path):

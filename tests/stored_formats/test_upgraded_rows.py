@@ -88,6 +88,12 @@ def test_new_replica_does_not_replace_an_upgraded_partition_with_a_narrow_column
         ingest_rows(cluster, "times", make_time_rows(), cluster.site_names[1], replica_of=SITE)
 
 
+@pytest.mark.xfail(strict=True, raises=coreset.ConflictError, reason="format 1 rounded the column without an origin")
+def test_new_replica_copies_an_upgraded_partition_with_a_narrow_column(cluster):
+    ingest_rows(cluster, "times", make_time_rows(), cluster.site_names[1], replica_of=SITE)
+    assert cluster.client.list_partitions("times")[0]["partitions"][0]["holders"] == cluster.site_names[:2]
+
+
 def test_append_at_a_new_replica_replaces_no_upgraded_partition(cluster):
     with pytest.raises(coreset.ConflictError, match=r"lacks the current partition=\+00000001"):
         ingest_rows(cluster, "skipped", np.ones((2, 2)), site=cluster.site_names[1], replica_of=SITE)
