@@ -217,13 +217,8 @@ def measure_lost_region(workload: Workload, _: argparse.Namespace, comparison: C
             for path in cluster.cluster_directory.glob("jobs.sqlite*"):
                 path.unlink()
             cluster.send_signal(["coordinator-0"], signal.SIGKILL)
-            start_time = time.monotonic()
-            relays = [node for node in nodes if node in cluster.list_nodes("relay")]
-            cluster.run_json_command("catalog-recover", "--discard-successor", "--lost", *relays)
-            recovery_seconds = time.monotonic() - start_time
             night = cluster.run_job(exclude_region=region)
-        start_seconds = recovery_seconds + night.seconds - night.job["job_seconds"]
-        print(f"from the coordinator's start to the job's: {start_seconds:.1f} s")
+        print(f"from the coordinator's start to the job's: {night.seconds - night.job['job_seconds']:.1f} s")
         comparison.compare_jobs(night, expected, [], 0)
 
 

@@ -72,10 +72,6 @@ void LogTables::create_tables(Transaction& transaction) {
       "CREATE TABLE log_entries (entry_index BIGINT PRIMARY KEY, hash BIGINT NOT NULL, value BYTEA NOT NULL)");
 }
 
-bool LogTables::has_jobs() const {
-  return !FencedDatabase(database_, epoch_).run_query("SELECT 1 FROM jobs LIMIT 1").empty();
-}
-
 ReplicaState LogTables::read_location() const {
   if (!sqlite_path_.empty()) {
     return {.location =

@@ -24,9 +24,6 @@ class LogTables final : public LogStorage {
   // Follows raise_lease_epoch.
   void set_epoch(std::uint64_t epoch) { epoch_ = epoch; }
 
-  // Whether the job store has a job, which it may although its replica is empty or damaged.
-  [[nodiscard]] bool has_jobs() const;
-
   // A state that was stored at another host, path, server, database or schema has no replica ID.
   [[nodiscard]] ReplicaState load_state() override;
   void store_state(const ReplicaState& state, std::uint64_t kept_count) override;

@@ -45,6 +45,14 @@ std::optional<std::string> identify_file(const std::string& path) {
                      status.stx_btime.tv_nsec);
 }
 
+std::filesystem::path find_mount_point(std::filesystem::path path) {
+  for (struct statx status{}; path.has_relative_path(); path = path.parent_path()) {
+    if (statx(AT_FDCWD, path.c_str(), 0, 0, &status) == 0 && (status.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0)
+      break;
+  }
+  return path;
+}
+
 class SqliteDatabase final : public Database {
  public:
   SqliteDatabase(const std::filesystem::path& path, std::string vfs_name)
@@ -88,7 +96,8 @@ class SqliteDatabase final : public Database {
 
   std::string describe_server() override {
     const std::optional<std::string> identity = identify_file(path_);
-    if (identity && identity == *writer_file_.lock()) return *identity;
+    if (identity && identity == *writer_file_.lock())
+      return fmt::format("{}, mount_point={}", *identity, find_mount_point(path_).string());
     throw Error(ErrorCode::kUnavailable,
                 "the job store (path={}) was removed or replaced while in use; restart the coordinator", path_);
   }

@@ -259,49 +259,6 @@ def test_former_server_stands_by_under_an_address_that_has_never_led(tmp_path, i
             assert client.get_job(job_id)["state"] == "done"
 
 
-def test_coordinator_stands_by_on_an_unmounted_volume(tmp_path):
-    with LogCluster(tmp_path, 1) as cluster:
-        volume, unmounted = tmp_path / "volume", tmp_path / "unmounted"
-        volume.mkdir()
-        cluster.stores["main"] = SqliteStore(volume / "jobs.sqlite")
-        cluster.start_nodes()
-        cluster.ingest_rows("site-0", "monday")
-        job_id = cluster.run_job()["job_id"]
-        cluster.kill_nodes("main")
-        volume.rename(unmounted)
-        volume.mkdir()
-        cluster.start_nodes("main")
-        assert not cluster.wait_for_recovery("main")
-
-        cluster.kill_nodes("main")
-        shutil.rmtree(volume)
-        unmounted.rename(volume)
-        cluster.start_nodes("main")
-        assert cluster.create_client().get_job(job_id)["state"] == "done"
-
-
-@ON_BOTH_STORES
-def test_empty_job_store_needs_consent_to_replace_one_with_jobs(tmp_path, store_kind):
-    with LogCluster(tmp_path, 2, store_kind) as cluster:
-        cluster.start_nodes()
-        cluster.ingest_rows("site-0", "monday")
-        job_id = cluster.run_job()["job_id"]
-        client = cluster.create_client()
-        cluster.start_nodes("spare")
-        assert not cluster.wait_for_recovery("spare")
-        with pytest.raises(CommandError, match="its job store is empty, but the catalog log has job_count=1"):
-            cluster.run_command("catalog-recover", retry_seconds=0)
-        assert client.get_job(job_id)["state"] == "done"
-
-        cluster.kill_nodes("main")
-        cluster.run_command("catalog-recover", "--discard-successor")
-        assert cluster.create_client().get_job(job_id)["state"] == "failed"
-        cluster.wait_for_members()
-        cluster.kill_nodes("spare")
-        cluster.start_nodes("spare")
-        assert count_job_rows(cluster) == 300
-
-
 def test_recovery_without_a_relay_needs_consent_to_discard_the_successor(tmp_path):
     with LogCluster(tmp_path, 4) as cluster:
         cluster.start_nodes()
@@ -457,7 +414,6 @@ def test_epoch_exceeds_a_promise_from_a_faster_clock(tmp_path):
         assert count_job_rows(cluster) == 300
         cluster.kill_nodes("main")
         cluster.start_nodes("spare")
-        cluster.run_command("catalog-recover", "--discard-successor")
         assert count_job_rows(cluster) == 300
 
 

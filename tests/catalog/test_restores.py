@@ -10,7 +10,6 @@ from replicated_site import CONFLICT_EXIT_CODE, A, B, C, D, each_holder, each_ki
 from restorable_deployment import with_postgresql, with_sqlite
 
 import coreset
-from harness.product import run_command
 from history.postgresql import PostgresqlServer
 from polling import wait_until
 
@@ -26,7 +25,6 @@ def lose_job_store(site, fault):
         with site.fleet.stop_nodes():
             for path in site.fleet.directory.glob("jobs.sqlite*"):
                 path.unlink()
-        run_command("catalog-recover", "--discard-successor", config=site.fleet.config_path)
 
 
 @pytest.mark.parametrize("fault", ["restored", "restored twice", "damaged", "empty"])
@@ -136,8 +134,6 @@ def test_replaced_database_loses_no_ingest(deployment, fault):
             deployment.job_store = f'postgresql_url = "{deployment.server.url}"'
             deployment.write_config("ab")
             deployment.restart_nodes("main")
-            if fault == "empty schema":
-                run_command("catalog-recover", "--discard-successor", config=deployment.config_path)
             assert deployment.count_clustered_rows() == (330 if row_count == 30 else 370)
 
 

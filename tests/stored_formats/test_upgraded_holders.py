@@ -29,7 +29,6 @@ from upgrade_commands import (
 )
 
 import coreset
-from harness.product import run_command
 from polling import wait_until
 
 FIXTURE_DIRECTORY = Path(__file__).parent / "upgrade-4"
@@ -66,10 +65,8 @@ def test_keyed_copy_of_a_directory_omits_no_day_whose_missing_file_was_accepted(
 
 
 def test_backups_that_precede_an_earlier_releases_replacement_return_no_partition(directory):
-    def check_replacements(has_lost_all_jobs=False):
+    def check_replacements():
         with coreset.LocalCluster(directory, **CLUSTER_OPTIONS) as cluster:
-            if has_lost_all_jobs:
-                run_command("catalog-recover", "--discard-successor", config=cluster.config_path)
             wait_until(lambda: not list(directory.rglob("manifest-0*")))
             for dataset, row_count in {"replaced": 20, "purged": 21}.items():
                 assert list_row_counts(cluster.client, dataset) == {"3": 30}
@@ -85,7 +82,7 @@ def test_backups_that_precede_an_earlier_releases_replacement_return_no_partitio
     shutil.copy(FIXTURE_DIRECTORY / "backup.sqlite", directory / "jobs.sqlite")
     assert list_files_with_rows(directory, 20)
     assert list_files_with_rows(directory, 21)
-    check_replacements(has_lost_all_jobs=True)
+    check_replacements()
 
 
 def test_second_upgrade_refuses_the_first_ones_log_once_the_earlier_release_has_led_again(directory):

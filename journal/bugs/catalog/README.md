@@ -278,3 +278,8 @@
 | [2936](2936-purge-omitted-unknown-jobs.md) | A purge omitted lost jobs, and the labels of jobs that the log lacks |
 | [2937](2937-interrupted-ingest-left-files.md) | An interrupted ingest's files outlived a purge or a second deletion |
 | [2938](2938-purge-erased-other-peoples-append.md) | A purge erased a former append with equal features and other IDs |
+| [2960](2960-former-server-led-under-a-new-address.md) | A former server took over under an address that had never led |
+| [2961](2961-coordinator-led-on-an-unmounted-volume.md) | A coordinator led on an unmounted volume |
+| [2962](2962-lost-jobs-raised-no-alert.md) | Lost jobs raised no alert |
+| [2964](2964-idle-timeout-left-the-log-unrepaired.md) | PostgreSQL's idle timeout left the log unrepaired |
+| [2965](2965-failed-seal-hid-an-interrupted-takeover.md) | A failed seal hid an interrupted takeover |

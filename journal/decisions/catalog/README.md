@@ -28,3 +28,4 @@
 | [2737](2737-shared-files-and-partial-mirrors.md) | One file at all sites, and a mirror with some of the files |
 | [2830](2830-the-log-removes-attachments-and-keeps-its-entries.md) | The log removes attachments, and keeps its entries |
 | [2900](2900-a-retry-has-the-position-of-its-first-attempt.md) | A retry has the position of its first attempt |
+| [2963](2963-a-missing-volume-needs-consent.md) | A job store under a missing volume needs consent |

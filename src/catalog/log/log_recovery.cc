@@ -105,12 +105,6 @@ class Recovery {
     const Survey probe = run_round(probe_request, configured_relays);
     const std::uint64_t store_promise = probe.round.replies.at(kJobStoreNode).promised_epoch();
     const bool needs_new_id = check_job_store(probe, store_promise);
-    if (needs_job_check(probe)) {
-      // A seal would interrupt the leader of the job store that has the jobs.
-      EntryChain chain;
-      read_entries(*probe.best_node, probe.get_best_reply(), chain);
-      check_jobs(probe, chain);
-    }
     const std::uint64_t epoch = options_.acquire_epoch(history_.max_promised_epoch + 1);
     history_.standby_reason.clear();
     if (probe.best_node && has_only_seal(probe.round.replies.at(kJobStoreNode), store_promise, probe.get_epoch_entry()))
@@ -141,7 +135,6 @@ class Recovery {
       // The job store is near, and usually has the whole log.
       read_entries(kJobStoreNode, seal.round.replies.at(kJobStoreNode), log.chain);
       read_entries(*seal.best_node, seal.get_best_reply(), log.chain);
-      if (needs_job_check(seal)) check_jobs(seal, log.chain);
       if (!is_change_in_progress(start))
         *start.mutable_new_members() = seal.roster.substitute_members(start.old_members());
     } else {
@@ -303,23 +296,8 @@ class Recovery {
 
   [[nodiscard]] bool may_stand_by() const { return !options_.forced || !options_.forced->discards_successor; }
 
-  // A job store without entries may be an unmounted volume or a wrong URL.
-  [[nodiscard]] bool needs_job_check(const Survey& survey) const {
-    return may_stand_by() && options_.count_lost_jobs && survey.best_node &&
-           survey.round.replies.at(kJobStoreNode).last().index() == 0;
-  }
-
-  void check_jobs(const Survey& survey, const EntryChain& chain) {
-    const std::size_t lost_job_count = options_.count_lost_jobs(chain);
-    if (lost_job_count == 0) return;
-    stand_by(survey.round.replies.at(kJobStoreNode),
-             fmt::format("its job store is empty, but the catalog log has job_count={} in that at {}; mount, configure "
-                         "or restore that store, and restart this coordinator. Only if it is lost and has no backup, "
-                         "run `coreset catalog-recover --discard-successor`",
-                         lost_job_count, survey.get_epoch_entry().new_members(0).location()));
-  }
-
-  // Stands by if another job store has taken over the log. Returns whether this one needs a new ID to take it back.
+  // Stands by if another job store has taken over the log, or this one lies under a missing volume. Returns whether
+  // this one needs a new ID to take it back.
   bool check_job_store(const Survey& survey, std::uint64_t store_promise) {
     if (!survey.best_node) return false;
     const proto::LogReply& store = survey.round.replies.at(kJobStoreNode);
@@ -332,6 +310,16 @@ class Recovery {
                           "a copy of its job store has led in epoch={}; stop the coordinators of one copy, and restart "
                           "those of the other",
                           last_epoch));
+    }
+    const std::string_view mount_point = parse_mount_point(member.server());
+    if (may_stand_by() && member.location() == store.location() && !store.server().empty() &&
+        parse_mount_point(store.server()).size() < mount_point.size() &&
+        store.summary().last_epoch_entry().epoch() < last_epoch) {
+      stand_by(store,
+               fmt::format("its job store was on a volume at mount_point={}, which is not mounted; mount it, and "
+                           "restart this coordinator. If that volume is lost, run `coreset catalog-recover "
+                           "--discard-successor`",
+                           mount_point));
     }
     const MemberSet& job_stores = survey.get_best_reply().summary().job_stores();
     const bool has_replaced_id = member.replica_id() != store.replica_id() &&

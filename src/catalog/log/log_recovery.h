@@ -17,7 +17,7 @@ namespace coreset {
 struct ForcedRecovery {
   std::set<std::string> lost_nodes;
   bool accepts_data_loss = false;
-  // Leads on this job store although it is empty, or another has replaced it.
+  // Returns to this job store although another has replaced it.
   bool discards_successor = false;
 };
 
@@ -41,9 +41,6 @@ struct RecoveryOptions {
   // Returns an epoch of at least `min_epoch` whose lease the caller holds. Called once a quorum has answered a probe;
   // until then, the attempt has not disturbed a current leader.
   std::function<std::uint64_t(std::uint64_t min_epoch)> acquire_epoch;
-  // Called, if set, for a job store without log entries. Returns the number of jobs in `chain` whose results would be
-  // lost because that store is empty.
-  std::function<std::size_t(const EntryChain& chain)> count_lost_jobs;
   std::stop_token stop_token;
 };
 
@@ -61,9 +58,8 @@ struct SealedLog {
 //
 // Errors name the cause and the remedy:
 //   kUnavailable  too few replicas answer, or a forced recovery is for the successor of this job store.
-//   kConflict     this job store was replaced, or is empty although the log has jobs; replicas have the logs of
-//   different
-//                 clusters; or a forced recovery can lose commits, and does not accept that.
+//   kConflict     this job store was replaced; replicas have the logs of different clusters; or a forced recovery can
+//                 lose commits, and does not accept that.
 [[nodiscard]] SealedLog seal_log(LogPeers& peers, Runtime& runtime, const RecoveryOptions& options,
                                  LeaderHistory& history);
 

@@ -32,6 +32,12 @@ std::uint64_t parse_timeline(std::string_view server) {
   return timeline;
 }
 
+std::string_view parse_mount_point(std::string_view server) {
+  constexpr std::string_view kPrefix = ", mount_point=";
+  const std::size_t offset = server.find(kPrefix);
+  return offset == std::string_view::npos ? std::string_view() : server.substr(offset + kPrefix.size());
+}
+
 bool is_same_member(const proto::LogMember& left, const proto::LogMember& right) {
   return left.node() == right.node() && left.replica_id() == right.replica_id() && left.server() == right.server() &&
          left.table_id() == right.table_id();

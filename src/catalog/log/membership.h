@@ -24,6 +24,8 @@ enum class QuorumKind : std::uint8_t { kWrite, kRecovery };
 
 // Returns the PostgreSQL timeline at the end of a LogMember's `server`, or 0 if it has none.
 [[nodiscard]] std::uint64_t parse_timeline(std::string_view server);
+// Returns the mount point of a SQLite file at the end of a LogMember's `server`, or an empty string if it has none.
+[[nodiscard]] std::string_view parse_mount_point(std::string_view server);
 
 // Compares the nodes, the IDs and the job store's physical copy.
 [[nodiscard]] bool is_same_member(const proto::LogMember& left, const proto::LogMember& right);

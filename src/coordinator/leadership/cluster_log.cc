@@ -1,30 +1,13 @@
 #include "coordinator/leadership/cluster_log.h"
 
-#include <algorithm>
 #include <boost/scope/scope_exit.hpp>
 #include <boost/scope/scope_fail.hpp>
-#include <ranges>
 
 #include "base/message.h"
-#include "catalog/state/catalog_state.h"
 #include "proto/relay_call.pb.h"
 #include "rpc/wire_format.h"
 
 namespace coreset {
-namespace {
-
-// Counts the jobs that are done or may yet be.
-std::size_t count_live_jobs(const EntryChain& chain) {
-  CatalogState state;
-  for (std::uint64_t index = 1; index <= chain.get_entry_count(); ++index) {
-    if (const std::optional<LogPayload> payload = chain.get_payload(index))
-      state.apply_entry(index, parse_message<proto::CatalogEntry>(payload->bytes), payload->attachments);
-  }
-  return std::ranges::count_if(state.get_jobs() | std::views::values,
-                               [](const JobPin& pin) { return !pin.dataset.empty() && !pin.is_deleted && !pin.end; });
-}
-
-}  // namespace
 
 std::vector<std::string> list_default_relays(const ClusterConfig& config) {
   std::vector<RelayRegion> regions;
@@ -63,7 +46,6 @@ std::shared_ptr<ReplicatedLog> ClusterLog::open_log(LeaderHistory& history,
     tables_.set_epoch(epoch);
     return epoch;
   };
-  options.count_lost_jobs = [&](const EntryChain& chain) { return tables_.has_jobs() ? 0 : count_live_jobs(chain); };
   auto log = std::make_shared<ReplicatedLog>(seal_log(*this, runtime_, options, history), shared_from_this(), runtime_,
                                              heartbeat_interval_);
   const std::stop_callback stop_log(stop_token, [&] { log->stop(); });

@@ -12,7 +12,7 @@ from pathlib import Path
 
 import numpy as np
 
-from history.api import REQUEST_TIMEOUT_SECONDS, ApiClient, wait_until
+from history.api import ApiClient, wait_until
 from history.catalog.hosts import Host
 from history.catalog.record import JOB_STORE
 from history.faults import MAX_FAULT_SECONDS
@@ -144,8 +144,6 @@ class StorageFaultDriver:
         action = "erase" if should_erase else "roll_back"
         if name == JOB_STORE:
             self._restore_job_store(action, path)
-            if should_erase:
-                wait_until(self._try_accept_empty_job_store, "a leader on the empty job store")
             return
         with self._stop_processes(name, action) as processes:
             for process in processes:
@@ -190,15 +188,6 @@ class StorageFaultDriver:
                     shutil.copyfile(backup_path, store_path)
             for name in self._coordinators:
                 self._cluster.restart_node(name)
-
-    def _try_accept_empty_job_store(self) -> bool:
-        """Returns whether a coordinator leads."""
-        client = ApiClient(self._cluster.config_path)
-        for name in self._coordinators:
-            health = client.send_request(name, "GET", "/v1/health", None, REQUEST_TIMEOUT_SECONDS)
-            if health and b"its job store is empty" in health.body:
-                client.send_request(name, "POST", "/v1/catalog/recover", {"discard_successor": True}, 60)
-        return client.find_leader() is not None
 
     def _fill_disk(self, name: str, seconds: float) -> None:
         directory = self._directories[name]
