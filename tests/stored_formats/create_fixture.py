@@ -126,7 +126,8 @@ def create_fixture(directory):
         for path in large_directories:
             shutil.rmtree(path)
         for path in Path("cluster").glob("nodes/*/store"):
-            shutil.copytree(path, directory / path, ignore=shutil.ignore_patterns("slices"))  # A large cache.
+            # The slices are a large cache, and the owner has this host's paths.
+            shutil.copytree(path, directory / path, ignore=shutil.ignore_patterns("slices", "owner"))
         with closing(sqlite3.connect("cluster/jobs.sqlite")) as database:
             database.execute("VACUUM INTO ?", [str(directory / "cluster" / "jobs.sqlite")])
     (directory / "expected.json").write_text(json.dumps(expected) + "\n")

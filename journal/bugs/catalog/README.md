@@ -283,3 +283,4 @@
 | [2962](2962-lost-jobs-raised-no-alert.md) | Lost jobs raised no alert |
 | [2964](2964-idle-timeout-left-the-log-unrepaired.md) | PostgreSQL's idle timeout left the log unrepaired |
 | [2965](2965-failed-seal-hid-an-interrupted-takeover.md) | A failed seal hid an interrupted takeover |
+| [2981](2981-tests-of-open-bugs.md) | Tests of open bugs that had none |

@@ -37,3 +37,4 @@
 | [2880](2880-exact-fits-split-and-merged-rows.md) | An exact fit split equal rows and merged distinct ones |
 | [2881](2881-precision-loss-and-underflow.md) | `--allow-precision-loss` was ignored, and a tiny column was a constant |
 | [2883](2883-fill-value-hid-the-rounding-of-labels.md) | A fill value hid the rounding that it caused from `assign` |
+| [2980](2980-total-weight-overflowed-float32.md) | A total weight beyond float32 failed without a cause |
