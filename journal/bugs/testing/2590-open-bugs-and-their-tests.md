@@ -3,16 +3,6 @@
 Each test asserts the correct behavior and is a strict expected failure, so a fix removes only its mark. Where a refusal is also correct, the test accepts one.
 The causes come from reading the code.
 
-## Found by an independent test of the operator's tools
-
-| Bug | Cause | Test |
-|---|---|---|
-
-## Found by independent tests of nightly use, erasure and limits, and by a code review
-
-| Bug | Cause | Test |
-|---|---|---|
-
 ## Found by a review of the manual and the journal
 
 | Bug | Cause | Test |
