@@ -91,13 +91,22 @@ def count_labeled_rows(labels, column_index, path):
 def test_label_of_the_first_row_or_of_consecutive_rows_marks_no_sums(tmp_path, name):
     for labels in (["All"], ["All", "Web", "All"], ["Web", "total", "total", "Web", "total"], ["a", None, "b", None]):
         assert count_labeled_rows(labels, 0, tmp_path / name) == len(labels)
+    for labels in (["All", "All"], ["Web", "All", "All", "All"]):
+        assert count_labeled_rows(labels, 0, tmp_path / name) == len(labels)
 
 
 @pytest.mark.parametrize("name", ["rows.csv", "rows.parquet"])
 @pytest.mark.parametrize(
     ("labels", "column_index"),
-    [(["a", "b", "Total"], 2), (["a", "Total", "b", "Total"], 0), (["a", "b", "c", None], 0), (["Total"], 1)],
-    ids=["later column", "two tables", "missing label", "only row"],
+    [
+        (["a", "b", "Total"], 2),
+        (["a", "Total", "b", "Total"], 0),
+        (["a", "b", "c", None], 0),
+        (["Total"], 1),
+        (["a", "Total", "b", "Total", "Total"], 0),
+        (["Total", "a", "b", "Total"], 0),
+    ],
+    ids=["later column", "two tables", "missing label", "only row", "subtotal above total", "first and last"],
 )
 def test_last_row_that_is_marked_as_sums_is_refused(tmp_path, name, labels, column_index):
     with pytest.raises(coreset.InvalidArgumentError, match="may hold sums"):

@@ -71,3 +71,9 @@ def test_commands_print_the_columns_that_they_used(fleet, tmp_path):
     ]
     for output in outputs:
         assert "feature columns  visits, spend, store\n" in output
+
+
+def test_refusal_of_a_generated_column_name_quotes_it():
+    frame = make_frame(100).rename(columns={"visits": "X"})
+    with pytest.raises(coreset.InvalidArgumentError, match='the name "X", which tools give'):
+        coreset.CoresetKMeans(4, thread_count=2).fit(frame)

@@ -102,7 +102,7 @@ TEST_F(CsvReaderTest, FormattedNumbersAreRefusedAndNeverSkipped) {
 
 TEST_F(CsvReaderTest, UnquotedThousandsCommasAreRefusedAndNeverSkipped) {
   const ReaderOptions options{.skip_invalid_rows = true};
-  for (const char* line : {"1,250.5,2", "-12,250,000,2", "1,250,2,500.5"})
+  for (const char* line : {"1,250.5,2", "-12,250,000,2", "1,250,2,500.5", "1,250,712"})
     EXPECT_THAT(get_refusal(fmt::format("a,b\n950.5,1\n{}\n", line), options), HasSubstr("separate thousands")) << line;
   EXPECT_EQ(read_text("a,b\n950.5,1\n1.5,250,2\nn/a,1\n#DIV/0!,1\n3,4\n", options).skipped_row_count, 3);
 }
@@ -111,6 +111,10 @@ TEST_F(CsvReaderTest, NumbersThatOnlyTheFirstLineQuotesAreNames) {
   EXPECT_THAT(read_text("\"700.5\",\"400\"\n1.5,2\n").values, ElementsAre(1.5, 2));
   EXPECT_THAT(read_text("\"\",\"7\",\"4\"\n\"1\",1.5,2\n").values, ElementsAre(1.5, 2));
   EXPECT_THAT(read_text("\"7\",\"4\"\n\"1.5\",\"2\"\n").values, ElementsAre(7, 4, 1.5, 2));
+  for (const char* missing : {"\\N", "NULL", "", "NaN"}) {
+    const std::string text = fmt::format("\"7.5\",\"4\"\n\"1\",{}\n\"1.5\",\"2\"\n", missing);
+    EXPECT_THAT(read_text(text, {.skip_invalid_rows = true}).values, ElementsAre(7.5, 4, 1.5, 2)) << text;
+  }
 }
 
 TEST_F(CsvReaderTest, StrayQuotesNeverMergeCompleteRows) {

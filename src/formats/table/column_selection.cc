@@ -142,9 +142,12 @@ class ColumnSelector {
     // Beside other columns, an empty name is either a level of a pandas index or an omission.
     const bool is_unnamed = column.name.empty() || has_generated_name;
     check_argument(!is_unnamed || column.kind != ColumnKind::kNumber || columns_.size() == 1,
-                   "cannot read {}: the column at index={} has no name, so it may be a level of a pandas index; list "
+                   "cannot read {}: the column at index={} has {}, so it may be a level of a pandas index; list "
                    "the features in --feature-columns, or pass --feature-columns '*' if it is one of them",
-                   path_, index);
+                   path_, index,
+                   column.name.empty()
+                       ? "no name"
+                       : fmt::format("the name {:?}, which tools give to an unnamed column", column.name));
     check_argument(!is_key_name(column.name),
                    "cannot read {0}: column {1:?} may not be a feature, since its name suggests a key or a label; pass "
                    "--id-column {1:?} or --ignore-columns {1:?}, or --feature-columns '*' if it is one",

@@ -103,9 +103,20 @@ class CsvReader final : public TableReader {
     const CsvRecord& first = unread_records_.front();
     const std::string separator{'"', tokenizer_.get_delimiter(), '"'};
     const auto is_number = [](std::string_view field) { return parse_number(field).has_value(); };
-    return unread_records_.size() > 1 && std::ranges::any_of(get_fields(first), is_number) &&
+    // A writer that quotes all values may leave missing ones bare, so only a bare finite number counts.
+    const auto has_bare_number = [&](const CsvRecord& record) {
+      std::string bare_text;
+      for (bool is_quoted = false; const char character : record.get_source()) {
+        if (!is_quoted || character == '"') bare_text += character;
+        is_quoted ^= character == '"';
+      }
+      return std::ranges::any_of(std::views::split(bare_text, tokenizer_.get_delimiter()), [](const auto& field) {
+        return std::isfinite(parse_number(trim_field(std::string_view(field))).value_or(NAN));
+      });
+    };
+    return std::ranges::any_of(get_fields(first), is_number) &&
            first.get_source() == fmt::format("\"{}\"", fmt::join(get_fields(first), separator)) &&
-           std::cmp_less(std::ranges::count(unread_records_[1].get_source(), '"'), 2 * field_count_);
+           unread_records_.size() > 1 && has_bare_number(unread_records_[1]);
   }
 
   // A writer that never quotes can emit two stray quotes that enclose rows. Text that has a row's shape in only one
@@ -138,7 +149,7 @@ class CsvReader final : public TableReader {
     for (const auto [left, right] : get_fields(record) | std::views::pairwise) {
       if (is_thousands_separator(left, right)) ++separator_count;
     }
-    if (separator_count != record.fields.size() - field_count_) return;
+    if (separator_count < record.fields.size() - field_count_) return;
     refuse_file(
         "{} has {} fields, expected {}, so a comma may separate thousands; export it without number formatting, or "
         "remove the line",

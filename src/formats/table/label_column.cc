@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <array>
 #include <boost/algorithm/string/case_conv.hpp>
-#include <utility>
 
 namespace coreset {
 namespace {
@@ -27,16 +26,25 @@ bool is_total_label(std::string_view label, bool is_row_name) {
 
 void LabelColumn::add_label(std::string_view label) {
   missing_count_ += label.empty() ? 1 : 0;
-  const bool is_category = row_count_++ == 0 || label == last_label_;
-  last_label_ = label;
-  if (!std::exchange(is_last_label_repeated_, is_category) && is_category && is_total_label(label, is_row_name_))
+  if (row_count_++ > 0 && label == last_label_) {
+    ++run_length_;
+    return;
+  }
+  // A repeated label above other labels is data. So is a first one, such as "All", unless it can only mean sums.
+  const bool is_first_category = run_length_ == row_count_ - 1 && !is_total_label(last_label_, /*is_row_name=*/false);
+  if ((is_first_category || run_length_ > 1) && is_total_label(last_label_, is_row_name_))
     categories_.insert(last_label_);
+  last_label_ = label;
+  run_length_ = 1;
 }
 
 std::string LabelColumn::describe_total_row() const {
   constexpr std::uint64_t kMinTermCount = 3;
   if (needs_labels_ && last_label_.empty() && missing_count_ == 1 && row_count_ > kMinTermCount)
     return "is the only one without a value in the first column";
+  // A subtotal may be directly above the total, but a longer run is a category.
+  constexpr std::uint64_t kMaxTotalRowCount = 2;
+  if (run_length_ > kMaxTotalRowCount || (row_count_ > 1 && run_length_ == row_count_)) return "";
   // A single row may be the last part of a table.
   const bool is_total = row_count_ == 1
                             ? is_total_label(last_label_, /*is_row_name=*/false)

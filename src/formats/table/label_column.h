@@ -27,8 +27,9 @@ class LabelColumn {
   std::uint64_t row_count_ = 0;
   std::uint64_t missing_count_ = 0;
   std::string last_label_;
-  bool is_last_label_repeated_ = false;
-  // The labels of sums that the first row has, or two consecutive rows. Sums follow their terms, so these are data.
+  // Counts the consecutive last rows that have last_label_.
+  std::uint64_t run_length_ = 0;
+  // The labels of sums that earlier rows have shown to be data.
   std::set<std::string> categories_;
 };
 
