@@ -74,3 +74,38 @@ def test_append_counts_no_stored_row_twice(fleet, tmp_path, has_ids, repeat_rows
     with suppress(coreset.ConflictError):
         append_files(fleet, tmp_path / "late", [repeat_rows(frame[:100]), frame[100:]], partition="day", append=True)
     assert fleet.client.list_partitions()[0]["row_count"] in (100, 200)
+
+
+@pytest.mark.parametrize("is_registered", [False, True])
+def test_repeated_file_is_found_after_skipped_and_partly_repeated_files(fleet, tmp_path, is_registered):
+    frame = make_frame(make_rows(1000), has_ids=True)
+    files = [frame[start : start + 100] for start in range(0, 1000, 100)]
+    append_files(fleet, tmp_path / "stored", files, register=is_registered)
+    # Each of these files keeps three rows in four, and so most keep their probes.
+    changed = pd.concat(files[1:8:2])
+    changed = changed.assign(x0=changed.x0.where(changed.shopper % 4 > 0, changed.x0 + 100))
+    with pytest.raises(coreset.ConflictError, match=r"repeats the rows of .*9\.parquet"):
+        append_files(fleet, tmp_path / "repeated", [pd.concat([changed, files[9]])])
+    assert append_files(fleet, tmp_path / "changed", [changed]) == 400
+
+
+def test_append_reads_no_stored_file_whose_probe_it_lacks(fleet, tmp_path):
+    frame = make_frame(make_rows(200), has_ids=True)
+    append_files(fleet, tmp_path / "stored", [frame[:100], frame[100:]], register=True)
+    (tmp_path / "stored/0.parquet").unlink()
+    # Of two appends that change different rows, at least one has the second file's probe.
+    for remainder in (0, 1):
+        changed = frame.assign(x0=frame.x0.where(frame.shopper % 4 != remainder, frame.x0 + 100))[100:]
+        assert append_files(fleet, tmp_path / f"changed-{remainder}", [changed]) == 100
+
+
+@pytest.mark.parametrize("has_ids", [False, True])
+def test_append_repeats_a_stored_file_only_with_its_weights(fleet, tmp_path, has_ids):
+    generator = np.random.default_rng(0)
+    frame = make_frame(make_rows(150), has_ids)
+    first, second = (frame.assign(sales=generator.uniform(1, 1000, 150)) for _ in range(2))
+    assert append_files(fleet, tmp_path / "first", [first[:100]], weight_column="sales") == 100
+    for name, repeated in {"grown": first, "rounded": first.round({"sales": 1})}.items():
+        with pytest.raises(coreset.ConflictError, match="repeats the rows"):
+            append_files(fleet, tmp_path / name, [repeated], weight_column="sales")
+    assert append_files(fleet, tmp_path / "second", [second], weight_column="sales") == 150

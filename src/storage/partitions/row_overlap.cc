@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <charconv>
 #include <cmath>
 #include <limits>
@@ -63,6 +64,11 @@ std::uint64_t get_row_key(const InputRows& input, std::size_t row) {
   return input.ids.empty() ? input.checksums[row] : compute_checksum(input.ids[row]);
 }
 
+// `weights` are those of the input's rows, or empty.
+std::uint64_t compute_weighted_checksum(const InputRows& input, std::span<const double> weights, std::size_t row) {
+  return input.checksums[row] + (weights.empty() ? 0 : std::bit_cast<std::uint32_t>(static_cast<float>(weights[row])));
+}
+
 bool has_enough_values(const proto::Extent& extent, std::size_t dimension) {
   return extent.row_count() * dimension >= kMinValueCount;
 }
@@ -74,54 +80,69 @@ void add_origin(const proto::PartitionEntry& entry, MutableMatrixView rows) {
   }
 }
 
-// Calls `visit` with the object's rows from `begin`, which starts a file, until it returns false.
-void scan_rows(const StoreContext& context, const proto::ObjectHeader& header, std::uint64_t begin, const auto& visit) {
-  const Snapshot snapshot(context, {}, header.schema(), {&header.entry()});
-  const std::unique_ptr<RowReader> reader = snapshot.open_reader();
-  std::uint64_t first_row = 0;
-  for (RowBatch batch; reader->read_batch(batch); first_row += batch.rows.get_row_count()) {
-    if (first_row < begin) continue;
-    add_origin(header.entry(), batch.rows.get_mutable_view());
+// Calls `visit` with the rows of `entry` and their weights until it returns false. `reader` is at row `begin`, which
+// starts a file.
+void scan_rows(RowReader& reader, const proto::PartitionEntry& entry, std::uint64_t begin, const auto& visit) {
+  std::uint64_t first_row = begin;
+  for (RowBatch batch; reader.read_batch(batch); first_row += batch.rows.get_row_count()) {
+    add_origin(entry, batch.rows.get_mutable_view());
     std::vector<std::uint64_t> checksums;
     checksums.reserve(batch.rows.get_row_count());
     for (std::size_t row = 0; row < batch.rows.get_row_count(); ++row)
       checksums.push_back(compute_checksum(batch.rows.get_row(row)));
-    if (!visit(InputRows{batch.rows.get_view(), first_row - begin, first_row, checksums, batch.ids})) return;
+    if (!visit(InputRows{batch.rows.get_view(), first_row - begin, first_row, checksums, batch.ids}, batch.weights))
+      return;
   }
 }
+
+// A stored partition whose files are read in ascending order.
+struct PartitionScan {
+  PartitionScan(const StoreContext& context, const proto::ObjectHeader& header)
+      : entry(header.entry()),
+        snapshot(context, {}, header.schema(), {&entry}),
+        reader(snapshot.open_partition_reader(0)) {}
+
+  const proto::PartitionEntry& entry;
+  Snapshot snapshot;
+  std::unique_ptr<PartitionReader> reader;
+};
 
 // The rows of an append, for comparisons with stored files.
 class AppendedRows {
  public:
   AppendedRows(const StoreContext& context, const proto::ObjectHeader& header)
-      : context_(context), entry_(header.entry()), snapshot_(context, {}, header.schema(), {&entry_}) {
-    scan_rows(context, header, 0, [&](const InputRows& input) {
+      : entry_(header.entry()), snapshot_(context, {}, header.schema(), {&entry_}) {
+    scan_rows(*snapshot_.open_reader(), entry_, 0, [&](const InputRows& input, std::span<const double> weights) {
       for (std::size_t row = 0; row < input.rows.row_count; ++row)
-        rows_.push_back({get_row_key(input, row), input.checksums[row], input.partition_row + row});
+        rows_.push_back(
+            {get_row_key(input, row), compute_weighted_checksum(input, weights, row), input.partition_row + row});
+      weights_.append_range(weights);
       return true;
     });
     std::ranges::sort(rows_);
   }
 
   // `aligned_row` is the append's row that stands for the file's first one if both have the same order.
-  [[nodiscard]] bool contains_file(const proto::ObjectHeader& header, const proto::Extent& extent,
-                                   std::uint64_t first_row, std::uint64_t aligned_row) const {
+  [[nodiscard]] bool contains_file(PartitionScan& scan, const proto::Extent& extent, std::uint64_t first_row,
+                                   std::uint64_t aligned_row) const {
     // By the first of the append's equal rows.
     boost::unordered_flat_map<const Row*, std::size_t> unmatched_counts;
     std::uint64_t mismatch_count = 0;
     const std::uint64_t max_mismatch_count = extent.row_count() / kRowsPerMismatch;
-    scan_rows(context_, header, first_row, [&](const InputRows& stored) {
+    scan.reader->skip_to_file(first_row);
+    scan_rows(*scan.reader, scan.entry, first_row, [&](const InputRows& stored, std::span<const double> weights) {
       RowPairs pairs;
       for (std::size_t row = 0; row < stored.rows.row_count; ++row) {
         const std::uint64_t key = get_row_key(stored, row);
         const auto equal_rows =
-            std::ranges::equal_range(rows_, std::pair(key, stored.checksums[row]), {},
+            std::ranges::equal_range(rows_, std::pair(key, compute_weighted_checksum(stored, weights, row)), {},
                                      [](const Row& other) { return std::pair(other.key, other.checksum); });
         if (!equal_rows.empty()) {
           std::size_t& count = unmatched_counts.try_emplace(equal_rows.data(), equal_rows.size()).first->second;
           count > 0 ? --count : ++mismatch_count;
         } else if (const auto partner = find_partner(stored, key, aligned_row + stored.extent_row + row);
-                   partner && has_enough_values(extent, stored.rows.dimension)) {
+                   partner && has_enough_values(extent, stored.rows.dimension) &&
+                   (weights.empty() || has_weight(*partner, weights[row]))) {
           pairs.emplace_back(*partner, row);
         } else {
           ++mismatch_count;
@@ -156,6 +177,11 @@ class AppendedRows {
     return rows.size() == 1 || aligned_row >= rows_.size() ? rows.front().index : aligned_row;
   }
 
+  [[nodiscard]] bool has_weight(std::uint64_t row, double weight) const {
+    return row < weights_.size() &&
+           differ_only_in_digits(std::array{static_cast<float>(weights_[row])}, std::array{static_cast<float>(weight)});
+  }
+
   [[nodiscard]] std::uint64_t count_mismatches(MatrixView stored_rows, RowPairs pairs) const {
     if (pairs.empty()) return 0;
     std::ranges::sort(pairs);
@@ -170,11 +196,12 @@ class AppendedRows {
     });
   }
 
-  const StoreContext& context_;
   const proto::PartitionEntry& entry_;
   Snapshot snapshot_;
   // In ascending order.
   std::vector<Row> rows_;
+  // By row index. Empty without weights.
+  std::vector<double> weights_;
 };
 
 }  // namespace
@@ -230,6 +257,7 @@ void OverlapFinder::add_rows(const InputRows& input) {
 
 std::string OverlapFinder::describe_conflict(const StoreContext& context, const proto::ObjectHeader& appended) const {
   std::optional<AppendedRows> rows;
+  std::optional<PartitionScan> scan;
   for (const StoredFile& file : files_) {
     const proto::Extent& extent = *file.extent;
     const proto::PartitionEntry& entry = file.header->entry();
@@ -240,8 +268,8 @@ std::string OverlapFinder::describe_conflict(const StoreContext& context, const 
     // A compaction may have deleted a registered file, and then its probe decides.
     bool is_repeated = true;
     completes_without_data_loss([&] {
-      is_repeated =
-          rows->contains_file(*file.header, extent, file.first_row, file.matched_row - extent.probe().row_index());
+      if (!scan || &scan->entry != &entry) scan.emplace(context, *file.header);
+      is_repeated = rows->contains_file(*scan, extent, file.first_row, file.matched_row - extent.probe().row_index());
     });
     if (!is_repeated) continue;
     return fmt::format(

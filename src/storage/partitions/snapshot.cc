@@ -75,21 +75,24 @@ std::unique_ptr<ExtentScan> open_scan(const StoredPartition& partition, std::siz
                                       extent_index);
 }
 
-class SnapshotReader final : public RowReader {
+class SnapshotReader final : public PartitionReader {
  public:
   SnapshotReader(Partitions partitions, std::size_t dimension)
       : remaining_(partitions),
         dimension_(dimension),
         id_type_(find_id_type(partitions)),
-        has_weights_(!partitions.empty() && partitions.front()->get_entry().layout().has_weights()) {
+        has_weights_(!partitions.empty() && partitions.front()->get_entry().layout().has_weights()) {}
+
+  // Call before the first batch, and only if no file will be skipped.
+  void prefetch_objects() {
     std::vector<std::pair<const StoredPartition*, std::size_t>> objects;
-    for (const auto& partition : partitions) {
+    for (const auto& partition : remaining_) {
       for (const auto& [index, extent] : partition->get_entry().layout().extents() | std::views::enumerate) {
         if (is_small_object(extent)) objects.emplace_back(partition.get(), index);
       }
     }
     if (objects.empty()) return;
-    object_scans_.emplace(partitions.front()->get_context().runtime, objects.size(), [objects](std::size_t index) {
+    object_scans_.emplace(remaining_.front()->get_context().runtime, objects.size(), [objects](std::size_t index) {
       return open_scan(*objects[index].first, objects[index].second);
     });
   }
@@ -106,8 +109,9 @@ class SnapshotReader final : public RowReader {
     const ExtentRange range = table.locate_rows(next_row_, kBatchSizeBytes / (dimension_ * sizeof(float)));
     if (is_decoded(table.get_extent(range.extent_index))) {
       if (range.first_row == 0) {
-        scan_ = is_small_object(table.get_extent(range.extent_index)) ? object_scans_->take_next()
-                                                                      : open_scan(partition, range.extent_index);
+        scan_ = object_scans_ && is_small_object(table.get_extent(range.extent_index))
+                    ? object_scans_->take_next()
+                    : open_scan(partition, range.extent_index);
       }
       scan_->read_batch(batch);
     } else {
@@ -118,8 +122,18 @@ class SnapshotReader final : public RowReader {
       remaining_ = remaining_.subspan(1);
       next_row_ = 0;
       id_reader_.reset();
+      skipped_id_count_ = 0;
     }
     return true;
+  }
+
+  void skip_to_file(std::uint64_t first_row) override {
+    while (next_row_ < first_row) {
+      const RowTable& table = remaining_.front()->get_table();
+      const ExtentRange range = table.locate_rows(next_row_, first_row - next_row_);
+      if (!is_decoded(table.get_extent(range.extent_index))) skipped_id_count_ += range.row_count;
+      next_row_ += range.row_count;
+    }
   }
 
  private:
@@ -139,6 +153,7 @@ class SnapshotReader final : public RowReader {
       id_reader_.emplace(directory.get_file_system(), directory.get_data_path(entry.file_id(), kIdExtension),
                          entry.file_id());
     }
+    for (; skipped_id_count_ > 0; --skipped_id_count_) id_reader_->read_ids(std::span(batch.ids).first(1));
     id_reader_->read_ids(batch.ids);
   }
 
@@ -150,6 +165,7 @@ class SnapshotReader final : public RowReader {
   // These belong to the first remaining partition.
   std::uint64_t next_row_ = 0;
   std::optional<IdFileReader> id_reader_;
+  std::uint64_t skipped_id_count_ = 0;  // That id_reader_ has yet to pass.
   std::unique_ptr<ExtentScan> scan_;
 };
 
@@ -350,8 +366,14 @@ bool Snapshot::is_generated() const { return std::ranges::all_of(partitions_, &S
 std::unique_ptr<RowReader> Snapshot::open_reader() const { return open_reader(0, partitions_.size()); }
 
 std::unique_ptr<RowReader> Snapshot::open_reader(std::size_t first_partition, std::size_t partition_count) const {
-  return std::make_unique<SnapshotReader>(Partitions(partitions_).subspan(first_partition, partition_count),
-                                          version_.dimension());
+  auto reader = std::make_unique<SnapshotReader>(Partitions(partitions_).subspan(first_partition, partition_count),
+                                                 version_.dimension());
+  reader->prefetch_objects();
+  return reader;
+}
+
+std::unique_ptr<PartitionReader> Snapshot::open_partition_reader(std::size_t partition_index) const {
+  return std::make_unique<SnapshotReader>(Partitions(partitions_).subspan(partition_index, 1), version_.dimension());
 }
 
 }  // namespace coreset

@@ -19,6 +19,13 @@ namespace coreset {
 
 class StoredPartition;
 
+// Reads some of the input files of one partition, without decoding the others.
+class PartitionReader : public RowReader {
+ public:
+  // `first_row` is the index in the partition of a file's first row, and not before the next row.
+  virtual void skip_to_file(std::uint64_t first_row) = 0;
+};
+
 // The partitions that a job selects from one version, in ascending order of name. Thread-safe.
 //
 // Every method that reads throws kDataLoss, naming the file, if rows are missing, damaged or changed since ingest.
@@ -63,6 +70,8 @@ class Snapshot final : public SegmentSource {
   [[nodiscard]] std::unique_ptr<RowReader> open_reader() const;
   // The same for some partitions, which are indexed as in make_label_header.
   [[nodiscard]] std::unique_ptr<RowReader> open_reader(std::size_t first_partition, std::size_t partition_count) const;
+  // The same for one partition. Prefetches no file.
+  [[nodiscard]] std::unique_ptr<PartitionReader> open_partition_reader(std::size_t partition_index) const;
 
  private:
   [[nodiscard]] std::size_t find_partition(std::uint64_t row_index) const;
