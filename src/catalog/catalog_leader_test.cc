@@ -57,6 +57,9 @@ class CatalogLeaderTest : public testing::Test {
     proto::LogPosition watermark;
   };
 
+  // Of every input file.
+  std::uint64_t byte_checksum_ = 0;
+
   proto::CatalogReply send_request(const Arguments& arguments, proto::CatalogRequest request) {
     Disk& disk = disks_[{arguments.site, arguments.holder}];
     *request.mutable_listing()->mutable_watermark() = disk.watermark;
@@ -93,6 +96,8 @@ class CatalogLeaderTest : public testing::Test {
         command.mutable_schema()->set_vector_column(arguments.column_name);
         proto::PartitionPut& put = *command.add_puts();
         *put.mutable_partition() = make_test_partition(name.empty() ? append_name : name, files, arguments.has_ids);
+        for (proto::PartitionFile& file : *put.mutable_partition()->mutable_files())
+          file.set_byte_checksum(byte_checksum_);
         put.set_has_origin(arguments.has_origin);
         put.set_object_id(++last_identifier_);
         disks_[{arguments.site, arguments.holder}].objects.insert(put.object_id());
@@ -279,6 +284,21 @@ TEST_F(CatalogLeaderTest, RowsThatRoundEquallyReplaceAPartitionWithoutAKeyOnlyAt
   expect_refusal({.puts = {{"a", {"Xy"}}}, .holder = "r"}, "only before rounding");
   EXPECT_EQ(run_command({.puts = {{"a", {"Xy"}}}}).version(), 2);
   EXPECT_EQ(run_command({.puts = {{"a", {"XY"}}}, .key = "k", .holder = "r"}).version(), 3);
+}
+
+TEST_F(CatalogLeaderTest, RetryWithOtherLastDigitsUndoesNoLaterCommand) {
+  byte_checksum_ = 1;
+  run_command({.puts = {{"a", {"X"}}}, .is_replacement = true});
+  run_command({.puts = {{"b", {"Y"}}}});
+  expect_refusal({.puts = {{"a", {"x"}}}, .is_replacement = true}, "is superseded");
+  run_command({.puts = {{"b", {"w"}}}});
+  expect_refusal({.puts = {{"b", {"y"}}}}, "replaced or dropped");
+  run_command({.puts = {{"", {"Z"}}}});
+  run_command({.drops = {"a", "+00000001"}});
+  expect_refusal({.puts = {{"a", {"x"}}}}, "replaced or dropped");
+  expect_refusal({.puts = {{"", {"z"}}}}, "replaced or dropped");
+  run_command({.puts = {{"a", {"x"}}}, .key = "k"});
+  EXPECT_THAT(list_partitions(), ElementsAre("a:1:1", "b:1:1"));
 }
 
 TEST_F(CatalogLeaderTest, RoundedCopyOfAnotherSitesFileWithIdsNeedsANewKey) {

@@ -53,6 +53,31 @@ bool has_later_removal(const DatasetCatalog& dataset, const CommandInput& input,
          std::any_of(dataset.commands.upper_bound(index), dataset.commands.end(), is_removal);
 }
 
+bool may_have_same_input(const CommandInput& input, const PartitionState& stored, const MatchedPut& put) {
+  const proto::CatalogPartition& added = put.put->partition();
+  return may_have_same_rows(stored.description, added) ||
+         may_be_reread(stored.description, stored.files, added, input.command.schema().has_weights());
+}
+
+// By name, the current partitions that the command replaces with the same input.
+using RereadPartitions = std::unordered_map<std::string_view, const PartitionState*>;
+
+// Returns none unless the command also changes other partitions, since the new digits alone undo no command.
+RereadPartitions find_reread_partitions(const CommandInput& input, const CommandDifference& difference) {
+  RereadPartitions partitions;
+  for (const MatchedPut& put : difference.puts) {
+    const PartitionState* current = input.site.find_current_partition(put.name);
+    if (current != nullptr && put.adds_partition() && may_have_same_input(input, *current, put))
+      partitions.emplace(put.name, current);
+  }
+  const auto is_reread = [&](const PartitionState* partition) {
+    return partition->is_current() && partitions.contains(partition->get_name());
+  };
+  const bool changes_others = !std::ranges::all_of(difference.removed_partitions, is_reread) ||
+                              !std::ranges::all_of(difference.purged_partitions, is_reread);
+  return changes_others ? partitions : RereadPartitions();
+}
+
 // A put that has a current partition's rows counts with that partition's digest, so that a retry whose rows were
 // exported in another order has the same fingerprint. An append counts with its set of rows, since its digest depends
 // on a name that differs in each attempt. `uses_stored_digests` gives the fingerprint from before a restatement, and
@@ -66,6 +91,7 @@ std::string compute_fingerprint(const CommandInput& input, const CommandDifferen
     append_value(bytes, static_cast<std::uint32_t>(text.size()));
     bytes += text;
   };
+  const RereadPartitions reread = uses_stored_digests ? find_reread_partitions(input, difference) : RereadPartitions();
   for (const MatchedPut& put : difference.puts) {
     if (command.is_append() && !uses_stored_digests) {
       // An unnamed append that has one partition's rows is sent again under that name, which hides its target.
@@ -77,7 +103,9 @@ std::string compute_fingerprint(const CommandInput& input, const CommandDifferen
     append_text(command.is_append() ? get_append_target(put.put->partition().name()) : put.name);
     const bool uses_match = put.matches.size() == 1 && (!put.adds_partition() || uses_stored_digests) &&
                             may_have_same_rows(put.matches.front()->description, put.put->partition());
-    append_text(uses_match ? put.matches.front()->description.digest() : put.put->partition().digest());
+    const auto entry = reread.find(put.name);
+    const PartitionState* stored = uses_match ? put.matches.front() : entry != reread.end() ? entry->second : nullptr;
+    append_text(stored != nullptr ? stored->description.digest() : put.put->partition().digest());
   }
   for (const std::string_view name : std::set<std::string_view>(command.drops().begin(), command.drops().end())) {
     append_text(name);
@@ -109,11 +137,13 @@ bool has_imported_outcome(const CommandInput& input, const CommandDifference& di
   }
   // A replacement that removes no partition is complete once its puts are, and can only be a first purge.
   if (!input.command.is_replacement() || difference.removed_partitions.empty()) return false;
+  const RereadPartitions reread = find_reread_partitions(input, difference);
   for (std::uint64_t version = 1; version <= site.last_imported_version; ++version) {
     const auto is_listed = [&](const PartitionState& partition) { return is_in_version(partition, version); };
     const auto has_put = [&](const MatchedPut& put) {
       return has_partition(put.name, [&](const PartitionState& partition) {
-        return is_listed(partition) && may_have_same_rows(partition.description, put.put->partition());
+        return is_listed(partition) && (may_have_same_rows(partition.description, put.put->partition()) ||
+                                        (partition.is_current() && reread.contains(put.name)));
       });
     };
     if (std::ranges::all_of(difference.puts, has_put) &&
@@ -193,8 +223,7 @@ bool is_revival(const CommandInput& input, const MatchedPut& put) {
   const auto has_contents = [&](const PartitionState& former) {
     if (former.is_current()) return false;
     if (put.effect == PutEffect::kRestatement) return former.description.digest() == added.digest();
-    const bool is_imported = former.description.row_set_hash().empty();
-    return may_have_same_rows(former.description, added) || (is_imported && has_same_roundings(former.files, added));
+    return may_have_same_input(input, former, put);
   };
   if (!put.adds_partition()) return false;
   if (input.command.is_append()) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <cmath>
 #include <cstdint>
 #include <vector>
 
@@ -48,6 +49,24 @@ inline std::uint64_t sum_float32_set_checksums(const proto::CatalogPartition& pa
 inline bool has_same_roundings(const FileList& stored, const proto::CatalogPartition& put) {
   const std::uint64_t checksum = stored.get_float32_set_checksum();
   return checksum != 0 && checksum == sum_float32_set_checksums(put);
+}
+
+// Whether `put` may be the input of `stored` read again with other last digits: earlier releases rounded decimals
+// twice. The files' bytes tell that from new values with equal roundings, unless they are imported or have expired.
+inline bool may_be_reread(const proto::CatalogPartition& stored, const FileList& stored_files,
+                          const proto::CatalogPartition& put, bool has_weights) {
+  constexpr double kMaxRelativeWeightError = 1e-9;
+  const auto is_same_file = [](const proto::PartitionFile& left, const proto::PartitionFile& right) {
+    return left.row_count() + right.row_count() == 0 ||
+           (left.byte_checksum() != 0 && left.byte_checksum() == right.byte_checksum() &&
+            left.feature_checksum() == right.feature_checksum());
+  };
+  const bool has_same_files = std::ranges::equal(stored_files.view_checksums(), put.files(), is_same_file);
+  if (has_same_roundings(stored_files, put))
+    return has_same_files || stored.row_set_hash().empty() || !stored_files.has_checksums();
+  // Every checksum of rows covers their weights exactly.
+  return has_weights && has_same_files && put.row_count() > 0 &&
+         std::abs(stored.total_weight() - put.total_weight()) <= kMaxRelativeWeightError * put.total_weight();
 }
 
 inline std::uint64_t get_float32_checksum(const proto::PartitionFile& file) {
