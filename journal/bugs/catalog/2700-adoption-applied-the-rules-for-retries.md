@@ -7,7 +7,7 @@
 **Fix.** A header records its command's key and whether that was a replacement. `adoption_rules.cc` and `match_adopted_append` replace the rules for retries:
 
 - An append is a copy only of a partition with its name, or of one that this holder never had, and never of one with another key. It keeps its name if that is free. Those that need another name go last.
-- A replacement removes the partitions that this holder had and that its view no longer has as current. A header of an earlier release counts as a replacement if it reuses the name `+00000001`.
+- A replacement removes the partitions that this holder had and [whose removal its view records](3000-adoption-deleted-the-last-copy.md). A header of an earlier release counts as a replacement if it reuses the name `+00000001`.
 - Objects that the view has as removed are obsolete, and `all` discards them.
 - An adoption does not replace rows that the holder never had without `--if-version`. It used to delete a later ingest at another holder.
 

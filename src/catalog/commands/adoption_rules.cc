@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "base/hash.h"
 #include "base/partition_order.h"
 
 namespace coreset {
@@ -13,9 +14,15 @@ bool is_known_to_holder(const CommandInput& input, const PartitionState& partiti
 }
 
 bool is_replaced_by_adoption(const CommandInput& input, const PartitionState& partition) {
-  return is_known_to_holder(input, partition) && std::ranges::none_of(partition.copies, [&](const PartitionCopy& copy) {
-           return std::ranges::contains(input.command.adoption().kept_object_ids(), copy.object_id);
-         });
+  const proto::Adoption& adoption = input.command.adoption();
+  const auto has_object_in = [&](const auto& object_ids) {
+    return std::ranges::any_of(
+        partition.copies, [&](const PartitionCopy& copy) { return std::ranges::contains(object_ids, copy.object_id); });
+  };
+  if (!is_known_to_holder(input, partition) || has_object_in(adoption.kept_object_ids())) return false;
+  const auto& name_checksums = adoption.replacement_name_checksums();
+  return has_object_in(adoption.removed_object_ids()) ||
+         (!name_checksums.empty() && !std::ranges::contains(name_checksums, compute_checksum(partition.get_name())));
 }
 
 proto::Command resolve_adoption(const CommandInput& input) {

@@ -13,7 +13,8 @@ namespace coreset {
 // the lost commits, and any other may follow them.
 [[nodiscard]] bool is_known_to_holder(const CommandInput& input, const PartitionState& partition);
 
-// Whether the adopted object's --replace has removed the current `partition`.
+// Whether the holder has a record that a lost command removed the current `partition`. The absence of its object is no
+// such record: the files may be lost or evicted, and another holder may have the only copy.
 [[nodiscard]] bool is_replaced_by_adoption(const CommandInput& input, const PartitionState& partition);
 
 // Returns input.command, as a replacement if its header does not tell and only a replacement could have taken its name.

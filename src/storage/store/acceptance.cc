@@ -126,9 +126,10 @@ class Adopter {
       : dataset_(dataset),
         base_index_(reply.position().index()),
         site_version_(reply.version().version()),
-        if_version_(if_version) {
+        if_version_(if_version),
+        last_replacement_(dataset.get_last_replacement()) {
     for (const auto& [object_id, entry] : view_objects) {
-      if (entry.is_current()) kept_ids_.insert(object_id);
+      (entry.is_current() ? kept_ids_ : removed_ids_).insert(object_id);
     }
     for (const DiskObject& object : objects) {
       if (object.is_unknown) withheld_ids_.insert(object.object_id);
@@ -149,6 +150,10 @@ class Adopter {
     adoption.set_key_checksum(header.key_checksum());
     adoption.set_may_be_replacement(!header.has_is_replacement());
     adoption.mutable_kept_object_ids()->Assign(kept_ids_.begin(), kept_ids_.end());
+    adoption.mutable_removed_object_ids()->Assign(removed_ids_.begin(), removed_ids_.end());
+    // A replacement with another object may precede the commits that the log has lost.
+    if (std::ranges::contains(last_replacement_.object_ids(), entry.file_id()))
+      *adoption.mutable_replacement_name_checksums() = last_replacement_.name_checksums();
     if (entry.row_count() > 0) *command.mutable_schema() = header.schema();
     proto::PartitionPut& put = *command.add_puts();
     *put.mutable_partition() = describe_partition(entry);
@@ -185,7 +190,9 @@ class Adopter {
   std::uint64_t base_index_;
   std::uint64_t site_version_;
   std::optional<std::uint64_t> if_version_;
+  proto::ReplacementRecord last_replacement_;
   std::set<std::uint64_t> kept_ids_;
+  std::set<std::uint64_t> removed_ids_;
   std::set<std::uint64_t> withheld_ids_;
 };
 

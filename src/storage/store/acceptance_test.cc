@@ -13,6 +13,10 @@ using testing::UnorderedElementsAre;
 
 const AcceptanceRequest kAdoptAll{.default_decision = ObjectDecision::kAdopt};
 
+PartitionInput make_day(const std::string& name, const std::string& shopper) {
+  return {name, {make_input({.rows = make_rows(1, compute_checksum(shopper)), .ids = {shopper}})}};
+}
+
 struct DivergedSite : SiteFixture {
   // Stores one row with the ID `shopper`.
   void ingest_shopper(const std::string& shopper, const std::string& partition = "", IngestOptions options = {}) {
@@ -104,15 +108,44 @@ TEST_F(AcceptanceTest, ReplacementKeepsThePartitionsThatItRepeatedAndLaterOnesOf
   ingest_shopper("removed", "1");
   ingest_shopper("repeated", "2");
   mark_log();
-  const auto make_day = [](const std::string& name, const std::string& shopper) {
-    return PartitionInput{name, {make_input({.rows = make_rows(1, compute_checksum(shopper)), .ids = {shopper}})}};
-  };
   ingest_partitions({make_day("2", "repeated"), make_day("3", "new")}, {.should_replace = true});
   lose_log();
   replica_.ingest_shopper("later", "4");
   EXPECT_THAT(list_names(accept_disk(kAdoptAll).outcome.removed_partitions()), ElementsAre("1"));
   ingest_shopper("later", "4");
   EXPECT_THAT(read_ids(), ElementsAre("repeated", "new", "later"));
+}
+
+TEST_F(AcceptanceTest, ReplacementKeepsARepeatedPartitionWhoseFilesTheHolderHasLost) {
+  for (const bool has_view : {true, false}) {
+    DivergedSite site;
+    DivergedSite replica;
+    replica.join_catalog(site, "b");
+    for (DivergedSite* holder : {&site, &replica}) holder->ingest_shopper("repeated", "1");
+    const std::vector<std::filesystem::path> lost_paths = site.find_files("data-");
+    site.mark_log();
+    site.ingest_partitions({make_day("1", "repeated"), make_day("2", "new")}, {.should_replace = true});
+    for (const std::filesystem::path& path : lost_paths) site.disk.remove_file(path);
+    if (!has_view) site.disk.remove_file(site.find_files(kViewFileName).at(0));
+    site.collect_garbage();
+    site.lose_log();
+    const proto::CommandOutcome outcome = site.accept_disk(kAdoptAll).outcome;
+    EXPECT_THAT(list_names(outcome.added_partitions()), ElementsAre("2"));
+    EXPECT_THAT(list_names(outcome.removed_partitions()), ElementsAre());
+    replica.collect_garbage();
+    EXPECT_TRUE(replica.has_stored_bytes("repeated"));
+  }
+}
+
+TEST_F(AcceptanceTest, SuccessiveReplacementsRemoveThePartitionsThatTheLastOneOmitted) {
+  ingest_partitions({make_day("1", "w"), make_day("2", "x")});
+  mark_log();
+  ingest_partitions({make_day("2", "x"), make_day("3", "y")}, {.should_replace = true});
+  ingest_partitions({make_day("3", "y"), make_day("4", "z")}, {.should_replace = true});
+  collect_garbage();
+  lose_log();
+  EXPECT_THAT(list_names(accept_disk(kAdoptAll).outcome.removed_partitions()), ElementsAre("1", "2"));
+  EXPECT_THAT(read_ids(), ElementsAre("y", "z"));
 }
 
 TEST_F(AcceptanceTest, AppendIsAdoptedAfterALostDrop) {

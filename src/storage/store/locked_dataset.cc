@@ -9,6 +9,7 @@
 
 #include "base/bytes.h"
 #include "base/error.h"
+#include "base/hash.h"
 #include "storage/partitions/object_files.h"
 #include "storage/partitions/partition_entry.h"
 #include "storage/store/imported_checksums.h"
@@ -31,6 +32,15 @@ void report_lost_objects(const StoreContext& context, const proto::CatalogReply&
   for (const std::uint64_t object_id : list_objects_with_lost_files(context, reply.live_objects()))
     request.mutable_listing()->add_damaged_object_ids(object_id);
   if (request.has_listing()) catalog.send_request(request);
+}
+
+proto::ReplacementRecord make_replacement_record(const proto::Command& command) {
+  proto::ReplacementRecord record;
+  for (const proto::PartitionPut& put : command.puts()) {
+    record.add_object_ids(put.object_id());
+    record.add_name_checksums(compute_checksum(put.partition().name()));
+  }
+  return record;
 }
 
 }  // namespace
@@ -100,7 +110,9 @@ LockedDataset::LockedDataset(const StoreContext& context, std::unique_ptr<FileLo
   stored_view_ = read_site_view(context);
   // An import writes such a view, only for its names.
   if (stored_view_ && stored_view_->watermark().index() == 0) stored_view_.reset();
-  if (stored_view_) *reply_.mutable_position() = stored_view_->watermark();
+  if (!stored_view_) return;
+  *reply_.mutable_position() = stored_view_->watermark();
+  last_replacement_ = stored_view_->last_replacement();
 }
 
 std::map<std::uint64_t, proto::LiveObject> LockedDataset::list_view_objects() const {
@@ -204,6 +216,7 @@ void LockedDataset::update_view(bool includes_watermark) {
   *view.mutable_live_objects() = reply_.live_objects();
   *view.mutable_schema() = reply_.schema();
   if (reply_.has_copy_settings()) *view.mutable_copy_settings() = reply_.copy_settings();
+  if (!last_replacement_.object_ids().empty()) *view.mutable_last_replacement() = last_replacement_;
   // Every commit of the cluster advances the position, which alone is not worth a write.
   *view.mutable_watermark() = stored_view_ && !includes_watermark ? stored_view_->watermark() : reply_.position();
   if (stored_view_ && google::protobuf::util::MessageDifferencer::Equals(view, *stored_view_)) return;
@@ -272,6 +285,9 @@ CommitReport LockedDataset::commit_command(const proto::Command& command) {
     throw;
   }
   CommitReport report = make_commit_report(reply);
+  if (command.is_replacement() && !command.is_adoption() &&
+      (!report.outcome.added_partitions().empty() || !report.outcome.removed_partitions().empty()))
+    last_replacement_ = make_replacement_record(command);
   if (report.outcome.required_name().empty()) apply_reply(std::move(reply), false);
   return report;
 }
@@ -297,6 +313,7 @@ proto::CatalogReply LockedDataset::classify_objects() {
 void LockedDataset::accept_divergence(std::set<std::uint64_t> object_ids) {
   if (!std::exchange(is_accepted_, true)) reply_.clear_position();
   stored_view_.reset();
+  last_replacement_.Clear();
   withheld_object_ids_ = std::move(object_ids);
 }
 

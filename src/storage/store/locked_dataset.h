@@ -57,6 +57,8 @@ class LockedDataset {
   [[nodiscard]] bool has_view() const { return stored_view_.has_value(); }
   // Returns the objects that the view lists, which are none without one.
   [[nodiscard]] std::map<std::uint64_t, proto::LiveObject> list_view_objects() const;
+  // Empty if the view has none, and after accept_divergence.
+  [[nodiscard]] const proto::ReplacementRecord& get_last_replacement() const { return last_replacement_; }
   // Of the first reply to synchronize or commit_command.
   [[nodiscard]] std::uint64_t get_first_index() const { return first_index_.value_or(0); }
   // Returns the last reply to synchronize or commit_command.
@@ -100,6 +102,7 @@ class LockedDataset {
   CatalogClient& catalog_;
   const std::uint64_t disk_id_;
   std::optional<proto::SiteView> stored_view_;
+  proto::ReplacementRecord last_replacement_;
   // Its position is the watermark.
   proto::CatalogReply reply_;
   std::optional<std::uint64_t> first_index_;
