@@ -4,6 +4,7 @@ import json
 import shutil
 import signal
 import subprocess
+from contextlib import suppress
 
 import pytest
 from fleet import make_rows
@@ -97,6 +98,43 @@ def test_drop_in_a_clone_of_the_cluster_deletes_no_rows_of_the_original(deployme
             with pytest.raises(CommandError, match="belongs to the cluster of"):
                 staging.run_site_command("site-collect", "a")
     assert has_stored_rows(deployment.get_disk("a"), 30)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the clone passes for a cluster with moved coordinators")
+def test_command_of_a_clone_with_the_same_site_address_deletes_no_rows_of_the_original(deployment, tmp_path):
+    class SharedSiteDeployment(StagingDeployment):
+        def get_address(self, name):
+            return deployment.get_address(name) if name == "a" else super().get_address(name)
+
+    deployment.ingest_rows("a", make_rows(30), partition="day")
+    (tmp_path / "staging").mkdir()
+    with SharedSiteDeployment(tmp_path / "staging") as staging:
+        for node in ("a", "main", "relay"):
+            deployment.stop_node(node)
+        for node in ("main", "relay"):
+            shutil.copytree(deployment.get_disk(node), staging.get_disk(node), dirs_exist_ok=True)
+        staging.get_disk("a").symlink_to(deployment.get_disk("a"))
+        shutil.copytree(deployment.directory / "credentials", staging.directory / "credentials")
+        staging.write_config("ab")
+        staging.restart_nodes("relay", "main")
+        staging.run_site_command("drop-partition", "a", "day", retry_seconds=120)
+        with suppress(CommandError):
+            staging.run_site_command("site-collect", "a")
+    assert has_stored_rows(deployment.get_disk("a"), 30)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the volume passes for a backup of its older copy")
+def test_purge_is_pending_while_an_older_copy_replaces_the_unmounted_volume(deployment, tmp_path):
+    deployment.back_up_disks("a")
+    deployment.ingest_rows("a", make_rows(30), partition="day")
+    deployment.stop_node("a")
+    deployment.get_disk("a").rename(tmp_path / "volume")
+    deployment.get_disk("a").with_suffix(".backup").rename(deployment.get_disk("a"))
+    deployment.restart_nodes("a")
+    deployment.wait_for_log("a", "synchronized the store")
+    purge_day(deployment)
+    with pytest.raises(CommandError, match="purged rows remain on another"):
+        deployment.run_site_command("site-collect", "a")
 
 
 def test_purge_is_pending_until_the_volume_with_its_rows_is_mounted(deployment, tmp_path):

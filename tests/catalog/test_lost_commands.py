@@ -12,6 +12,24 @@ def count_catalog_rows(deployment, site):
     return next(entry["row_count"] for entry in deployment.create_client().list_versions() if entry["site"] == site)
 
 
+def lose_ingest(fleet, site, was_retired, scratch_directory):
+    """Rolls back all but the disk of `site` to before an ingest there, and before its return from retirement."""
+    if was_retired:
+        fleet.client.retire_site(site)
+    disk = fleet.get_disk(site)
+    with fleet.stop_nodes():
+        shutil.copytree(fleet.directory, scratch_directory / "backup", ignore=shutil.ignore_patterns("*.sock"))
+    if was_retired:
+        fleet.run_command("site-retire", site=site, undo=True)
+    fleet.ingest_rows(site, make_rows(30))
+    with fleet.stop_nodes():
+        disk.rename(scratch_directory / "disk")
+        shutil.rmtree(fleet.directory)
+        (scratch_directory / "backup").rename(fleet.directory)
+        shutil.rmtree(disk)
+        (scratch_directory / "disk").rename(disk)
+
+
 @with_sqlite
 def test_adoption_keeps_two_keyed_appends_of_equal_rows(deployment):
     deployment.back_up_disks("relay", "main")
@@ -27,6 +45,17 @@ def test_lost_replacement_of_an_unnamed_partition_is_adopted(deployment):
     deployment.ingest_rows("a", make_rows(20), replace=True)
     deployment.back_up_disks("relay", "main")
     deployment.ingest_rows("a", make_rows(30), replace=True)
+    deployment.restore_disks("relay", "main")
+    deployment.run_site_command("site-accept", "a", adopt="all")
+    assert count_catalog_rows(deployment, "a") == 30
+
+
+@with_sqlite
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only an object of the replacement repeats its removals")
+def test_adoption_repeats_a_replacement_whose_partition_was_corrected(deployment):
+    deployment.back_up_disks("relay", "main")
+    deployment.ingest_rows("a", make_rows(20), partition="day", replace=True)
+    deployment.ingest_rows("a", make_rows(30), partition="day")
     deployment.restore_disks("relay", "main")
     deployment.run_site_command("site-accept", "a", adopt="all")
     assert count_catalog_rows(deployment, "a") == 30
@@ -49,21 +78,17 @@ def test_job_waits_for_a_site_whose_return_from_retirement_was_lost(deployment):
 def test_job_waits_for_a_diverged_site_in_a_region_that_it_does_not_read(fleet, tmp_path, was_retired):
     for site in (fleet.A, fleet.B):
         fleet.ingest_rows(site, make_rows(100))
-    if was_retired:
-        fleet.client.retire_site(fleet.C)
-    disk = fleet.get_disk(fleet.C)
-    with fleet.stop_nodes():
-        shutil.copytree(fleet.directory, tmp_path / "backup", ignore=shutil.ignore_patterns("*.sock"))
-    if was_retired:
-        fleet.run_command("site-retire", site=fleet.C, undo=True)
-    fleet.ingest_rows(fleet.C, make_rows(30))
-    with fleet.stop_nodes():
-        disk.rename(tmp_path / "disk")
-        shutil.rmtree(fleet.directory)
-        (tmp_path / "backup").rename(fleet.directory)
-        shutil.rmtree(disk)
-        (tmp_path / "disk").rename(disk)
+    lose_ingest(fleet, fleet.C, was_retired, tmp_path)
     job = fleet.client.submit_job(2, allow_empty_sites=True)
     assert wait_for_end_or_blocking_reason(fleet.client, job, f"holder={fleet.C} has diverged") == "pinning"
     fleet.run_command("site-accept", site=fleet.C, discard="all")
     assert fleet.finish_job(job)["point_count"] == 200
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the exclusion passes for that of the whole region")
+def test_job_waits_for_a_returned_site_whose_only_neighbor_is_excluded(fleet, tmp_path):
+    for site in (fleet.A, fleet.C):
+        fleet.ingest_rows(site, make_rows(100))
+    lose_ingest(fleet, fleet.B, True, tmp_path)
+    job = fleet.client.submit_job(2, excluded_sites=[fleet.A])
+    assert wait_for_end_or_blocking_reason(fleet.client, job, f"holder={fleet.B} has diverged") == "pinning"

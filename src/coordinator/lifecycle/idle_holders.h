@@ -13,7 +13,8 @@ namespace coreset {
 // The keys point into the configuration.
 using RegionProbes = std::map<const RegionConfig*, std::vector<proto::HolderProbe>>;
 
-// `probes` are those of the job's own sites. Leaves out excluded sites, and regions whose sites are all excluded.
+// `probes` are those of the job's own sites. Leaves out excluded sites, and regions whose unretired sites are all
+// excluded: a job's record does not tell those from an excluded region.
 [[nodiscard]] RegionProbes list_idle_holders(const ClusterConfig& config, const DatasetCatalog& catalog,
                                              const proto::JobSpecification& specification,
                                              const proto::VersionList& versions,
