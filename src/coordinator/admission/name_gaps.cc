@@ -8,6 +8,7 @@
 #include <map>
 #include <numeric>
 #include <ranges>
+#include <tuple>
 #include <vector>
 
 #include "base/partition_order.h"
@@ -23,15 +24,23 @@ constexpr std::size_t kMaxCounterDigitCount = 3;
 constexpr int kWeekDayCount = 7;
 // A weekday is closed if another one has this many times as many partitions.
 constexpr int kOpenWeekdayRatio = 4;
+constexpr int kQuarterCount = 4;
+constexpr int kMonthCount = 12;
+// Only some years have a week 53.
+constexpr int kWeekCount = 52;
+// The periods on each side of a gap that give its step, if the whole sequence has none.
+constexpr std::ptrdiff_t kNeighborCount = 7;
 
 // The day or the counter in a name.
 struct Period {
   std::string_view name;
-  // Parts of `name`: the year, the month and the day, or the counter.
+  // Parts of `name`: the year, the month and the day; the year and the counter; or the counter.
   std::vector<std::string_view> fields;
   int number = 0;
+  // Positive if `number` counts quarters, months or weeks across years.
+  int count_per_year = 0;
 
-  [[nodiscard]] bool is_day() const { return fields.size() > 1; }
+  [[nodiscard]] bool is_day() const { return fields.size() > 2; }
   [[nodiscard]] std::string_view get_prefix() const { return {name.begin(), fields.front().begin()}; }
 };
 
@@ -68,12 +77,29 @@ std::optional<Period> parse_period(std::string_view name) {
   return period;
 }
 
+// Returns the counter of `period` as a period across years, if the name ends like 2030-Q3, 2030-07 or 2030-W07.
+std::optional<Period> parse_period_of_year(const Period& period) {
+  const std::string_view prefix = period.get_prefix();
+  const std::size_t year_index = prefix.find_first_of(kDigits);
+  if (period.is_day() || year_index == prefix.npos) return std::nullopt;
+  const std::string_view year = prefix.substr(year_index, kYearDigitCount);
+  std::string_view unit = prefix.substr(year_index + year.size());
+  unit.remove_prefix(std::min(unit.find_first_not_of("-_."), unit.size()));
+  const int count = unit == "Q" || unit == "q"                          ? kQuarterCount
+                    : unit == "W" || unit == "w"                        ? kWeekCount
+                    : unit.empty() && period.fields.front().size() == 2 ? kMonthCount
+                                                                        : 0;
+  if (period.number < 1 || period.number > count) return std::nullopt;
+  return Period{period.name, {year, period.fields.front()}, parse_digits(year) * count + period.number - 1, count};
+}
+
 // Returns the name of `period` with another number.
 std::string format_period(const Period& period, int number) {
   const std::chrono::year_month_day date(get_day(number));
-  const std::array values{period.is_day() ? static_cast<int>(date.year()) : number,
-                          static_cast<int>(static_cast<unsigned>(date.month())),
-                          static_cast<int>(static_cast<unsigned>(date.day()))};
+  std::array values{period.is_day() ? static_cast<int>(date.year()) : number,
+                    static_cast<int>(static_cast<unsigned>(date.month())),
+                    static_cast<int>(static_cast<unsigned>(date.day()))};
+  if (period.count_per_year > 0) values = {number / period.count_per_year, number % period.count_per_year + 1};
   std::string name;
   const char* copied_end = period.name.begin();
   for (const auto& [field, value] : std::views::zip(period.fields, values)) {
@@ -97,8 +123,7 @@ int find_step(std::span<const Period> periods) {
 // `periods` have one prefix, and ascending numbers.
 std::optional<std::string> find_skipped_period(std::span<const Period> periods, std::string_view first,
                                                std::string_view last) {
-  const int step = find_step(periods);
-  if (step == 0) return std::nullopt;
+  const int overall_step = find_step(periods);
   std::array<int, kWeekDayCount> counts{};
   for (const Period& period : periods) ++counts[get_weekday(period.number)];
   const auto is_closed = [&](int number) {
@@ -110,8 +135,13 @@ std::optional<std::string> find_skipped_period(std::span<const Period> periods, 
         number - kWeekDayCount > periods.front().number || number + kWeekDayCount < periods.back().number;
     return has_other_week && kOpenWeekdayRatio * counts[weekday] < std::ranges::max(counts);
   };
-  for (const auto& [previous, next] : periods | std::views::pairwise) {
-    if (next.number - previous.number == step || !is_partition_in_range(next.name, first, {}) ||
+  for (const auto& [index, pair] : periods | std::views::pairwise | std::views::enumerate) {
+    const auto& [previous, next] = pair;
+    // Days may follow a longer history of months.
+    const std::span neighbors(periods.begin() + std::max(index - kNeighborCount, std::ptrdiff_t{0}),
+                              periods.begin() + std::min(index + 2 + kNeighborCount, std::ssize(periods)));
+    const int step = overall_step != 0 ? overall_step : find_step(neighbors);
+    if (step == 0 || next.number - previous.number == step || !is_partition_in_range(next.name, first, {}) ||
         !is_partition_in_range(previous.name, {}, last)) {
       continue;
     }
@@ -127,11 +157,15 @@ std::optional<std::string> find_skipped_period(std::span<const Period> periods, 
 
 std::optional<std::string> find_skipped_name(std::span<const std::string_view> names, std::string_view first,
                                              std::string_view last) {
-  std::map<std::pair<std::string_view, bool>, std::vector<Period>> sequences;
+  std::map<std::tuple<std::string_view, bool, int>, std::vector<Period>> sequences;
+  const auto add_period = [&](const Period& period) {
+    sequences[{period.get_prefix(), period.is_day(), period.count_per_year}].push_back(period);
+  };
   for (const std::string_view name : names) {
-    if (std::optional<Period> period = parse_period(name)) {
-      sequences[{period->get_prefix(), period->is_day()}].push_back(*std::move(period));
-    }
+    const std::optional<Period> period = parse_period(name);
+    if (!period) continue;
+    add_period(*period);
+    if (const std::optional<Period> period_of_year = parse_period_of_year(*period)) add_period(*period_of_year);
   }
   for (std::vector<Period>& periods : sequences | std::views::values) {
     std::ranges::stable_sort(periods, {}, &Period::number);

@@ -120,6 +120,14 @@ INSTANTIATE_TEST_SUITE_P(
         GapCase{list_days({30, 31, 36}, "{:%F}T02"), "2030-02-01T02"}, GapCase{list_days({3, 4, 5, 7}), "2030-01-06"},
         GapCase{list_days({3, 4, 7, 8, 9, 11, 14}), "2030-01-10"}, GapCase{list_days({7, 14, 28}), "2030-01-21"},
         GapCase{{"day8", "day9", "day11"}, "day10"}, GapCase{{"2030-01", "2030-02", "2030-04"}, "2030-03"},
+        // The end of a year, and days after a longer history of months.
+        GapCase{{"2029-10", "2029-11", "2030-01"}, "2029-12"}, GapCase{{"2029-12", "2030-02", "2030-03"}, "2030-01"},
+        GapCase{{"2029-W51", "2029-W52", "2030-W02"}, "2030-W01"}, GapCase{{"2029Q2", "2029Q3", "2030Q1"}, "2029Q4"},
+        GapCase{
+            list_days({-364, -333, -305, -274, -244, -213, -183, -152, -121, -91, -60, -30, 1, 2, 3, 4, 5, 6, 8, 9}),
+            "2030-01-07"},
+        GapCase{{"2026-W52", "2026-W53", "2027-W01"}}, GapCase{{"2029-07", "2029-10", "2030-01"}},
+        GapCase{{"2029-51", "2029-52", "2030-01", "2030-02"}}, GapCase{{"2029-run1", "2029-run2", "2030-run1"}},
         // Weekends, closed Sundays, three days a week, weeks, months and irregular days.
         GapCase{list_days({3, 4, 7, 8})}, GapCase{list_days({4, 5, 7, 8, 9, 10, 11, 12, 14})},
         GapCase{list_days({7, 9, 11, 14, 16, 18, 21})}, GapCase{list_days({7, 14})}, GapCase{list_days({7, 14, 21})},
