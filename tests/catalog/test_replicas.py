@@ -20,6 +20,18 @@ def test_append_at_a_holder_that_is_behind_replaces_no_append(site):
     site.assert_contents({"+00000001": 100, "+00000002": 20, "+00000003": 3})
 
 
+def test_holder_that_lacks_a_late_batch_refuses_an_append_that_may_repeat_it(site):
+    batch = make_table(30, "xyz", 0)
+    site.ingest_rows([A, B], make_table(100, "xyz", 1000), partition="1", id_column="id")
+    options = {"partition": "1", "append": True, "id_column": "id"}
+    site.ingest_rows([A], batch.slice(0, 20), **options)
+    with site.expect_conflict(r"lacks the current partition=\+1\+00000001"):
+        site.ingest_rows([B], batch, **options)
+    site.ingest_rows([B], batch.slice(0, 20), **options)
+    site.ingest_rows([B, A], batch.slice(20), **options)
+    assert site.list_partitions() == {"1": (100, [A, B]), "+1+00000001": (20, [A, B]), "+1+00000002": (10, [A, B])}
+
+
 def test_appends_can_be_copied_in_any_sequence(site):
     for row_count in (100, 20, 3):
         site.ingest_rows([A], row_count)

@@ -35,9 +35,8 @@ void check_replacements(const CommandInput& input, const CommandDifference& diff
   if (input.command.is_replacement()) check_keeps_rows("site=" + input.context.site, input.site.row_count, row_count);
 }
 
-// A job needs one holder with all partitions, and an append cannot be named, so it cannot be left out by bounds.
-void check_holds_all_partitions(const CommandInput& input) {
-  for (const PartitionState* partition : input.site.list_current_partitions()) {
+void check_holds_partitions(const CommandInput& input, const std::vector<const PartitionState*>& partitions) {
+  for (const PartitionState* partition : partitions) {
     if (input.is_held(*partition)) continue;
     throw Error(ErrorCode::kConflict,
                 "cannot append to dataset={:?}: holder={} lacks the current partition={} (row_count={}) of site={}, "
@@ -274,8 +273,13 @@ void check_contents(const DatasetCatalog& dataset, const CommandInput& input, co
     if (const std::string& refusal = difference.puts.front().put->replacement_refusal();
         input.command.is_append() && !refusal.empty())
       throw Error(ErrorCode::kConflict, "{}", refusal);
+    // The holder has compared the input's rows only with the partitions that it has.
+    if (!target.empty() && difference.puts.front().put->partition().row_count() > 0)
+      check_holds_partitions(input, list_append_peers(input.site, target));
   }
-  if (is_unnamed_append && !input.command.is_adoption()) check_holds_all_partitions(input);
+  // A job needs one holder with all partitions, and an append cannot be named, so it cannot be left out by bounds.
+  if (is_unnamed_append && !input.command.is_adoption())
+    check_holds_partitions(input, input.site.list_current_partitions());
 }
 
 }  // namespace coreset
