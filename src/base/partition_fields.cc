@@ -24,6 +24,8 @@ constexpr int kDatesPerStrayNumber = 3;
 constexpr int kMaxMonth = 12;
 constexpr int kMaxDay = 31;
 constexpr int kMaxMinute = 59;
+// The smallest number with the eight digits of YYYYMMDD.
+constexpr double kMinCompactDay = 1e7;
 constexpr std::size_t kMinAbbreviationSize = 3;
 constexpr std::array<std::string_view, 19> kCalendarNames = {
     "january",  "february", "march",  "april",   "may",       "june",     "july",   "august",   "september", "october",
@@ -148,8 +150,17 @@ bool is_calendar_name(const NameField& field) {
   return field.word.size() >= kMinAbbreviationSize && std::ranges::any_of(kCalendarNames, is_abbreviated);
 }
 
+// Whether the fields have a year that a month and a day follow, with or without separators.
+bool has_whole_date(std::span<const NameField> fields) {
+  const std::span date(std::ranges::find_if(fields, &NameField::is_year), fields.end());
+  return !date.empty() && (date.front().value >= kMinCompactDay ||
+                           (std::ssize(date) >= kDateFieldCount &&
+                            std::ranges::all_of(date.first(kDateFieldCount), &NameField::is_number)));
+}
+
 // Whether the word at `index` could name a month or a weekday, in any language.
 bool may_be_calendar_word(const Fields& fields, std::size_t index) {
+  if (has_whole_date(std::span(fields).first(index))) return is_calendar_name(fields[index]);
   const auto neighbors = std::span(fields).subspan(index == 0 ? 0 : index - 1);
   return is_calendar_name(fields[index]) || has_year(neighbors) ||
          std::ranges::count_if(neighbors, &NameField::is_number) > 1;
@@ -250,6 +261,12 @@ bool has_other_label(const Fields& name, const Fields& first, const Fields& last
          std::ranges::none_of(label, is_calendar_name);
 }
 
+// Whether the name is no period, as `test` beside a bound with a number.
+bool is_stray_word(const Fields& name, const Fields& bound) {
+  return std::ranges::any_of(bound, &NameField::is_number) && std::ranges::none_of(name, &NameField::is_number) &&
+         std::ranges::none_of(name, is_calendar_name);
+}
+
 }  // namespace
 
 std::optional<std::string_view> find_undecided_name(Names names, std::string_view first, std::string_view last,
@@ -263,11 +280,14 @@ std::optional<std::string_view> find_undecided_name(Names names, std::string_vie
   for (const bool is_first : {true, false}) {
     const std::string_view bound = is_first ? first : last;
     if (bound.empty() || bound == kNullPartitionName) continue;
+    const Fields& limit = bound_fields[is_first ? 0 : 1];
     std::vector<std::size_t> lower;
     std::vector<std::size_t> upper;
     for (const auto& [index, name] : std::views::enumerate(names)) {
       if (has_other_label(fields[index], bound_fields[0], bound_fields[1])) continue;
       const std::weak_ordering order = compare_with_bound(name, bound);
+      // Below the bound, a word such as `latest` may have the newest rows, which a drop would remove.
+      if (std::is_gt(order) && is_stray_word(fields[index], limit)) continue;
       (std::is_lt(order) || (std::is_eq(order) && !is_first) ? lower : upper).push_back(index);
     }
     const bool has_both_sides = !lower.empty() && !upper.empty();
@@ -281,7 +301,6 @@ std::optional<std::string_view> find_undecided_name(Names names, std::string_vie
       }
       return *ingest_order;
     };
-    const Fields& limit = bound_fields[is_first ? 0 : 1];
     const FieldComparator comparator(fields, limit, reading.has_inner_years);
     // A bound may lack the fields that disagree, so the nearest name beyond it completes it.
     const auto complete_bound = [&](const std::vector<std::size_t>& side, auto find_nearest) -> const Fields& {

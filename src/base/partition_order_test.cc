@@ -185,6 +185,21 @@ TEST(PartitionOrderTest, BackfillRefusesNoBoundOnCountersOrDatesThatStartWithAYe
   }
 }
 
+TEST(PartitionOrderTest, LabelAfterAWholeDateAndStrayWordAboveTheBoundRefuseNoBound) {
+  expect_bounds({{{"2030-01-07_eu_01", "2030-01-08_eu_01", "2030-01-08_us_01"}, {"2030-01-08_eu_01"}, {}},
+                 {{"20300107_eu_01", "20300108_eu_01", "20300108_us_01"}, {"20300108_us_01"}, {}},
+                 {{"2030-Okt-31", "2030-Dez-01"}, {}, {"2030-Okt-31"}},
+                 {{"sales_2030-01-07", "sales_2030-01-08", "test"}, {"sales_2030-01-08"}, {"test"}},
+                 {{"sales_2030-01-07", "sales_2030-01-08", "latest"}, {}, {"sales_2030-01-08"}}},
+                "do not sort by time");
+}
+
+TEST(PartitionOrderTest, StrayWordHidesNoWrapAround) {
+  const std::vector<std::string_view> names = {"51", "52", "1", "test"};
+  const auto get_ingest_index = [&](std::string_view name) { return std::ranges::find(names, name) - names.begin(); };
+  EXPECT_THROW(check_range_is_unambiguous(names, "52", "", get_ingest_index), Error);
+}
+
 TEST(PartitionOrderTest, BoundsWithOneLabelSelectOnlyItsDates) {
   for (const std::string_view other : {"eu2-2029-12-31", "us-2030-01-05"}) {
     const std::vector<std::string_view> names = {"eu1-2030-01-04", "eu1-2030-01-05", other};

@@ -49,3 +49,16 @@ def test_job_without_bounds_waits_for_a_numbered_day_that_most_sites_lack(fleet)
     fleet.ingest_everywhere(10, partition="day1")
     fleet.ingest_rows(fleet.A, make_rows(20), partition="day2")
     assert wait_for_end_or_blocking_reason(fleet.client, fleet.client.submit_job(2), "day2") != "done"
+
+
+@pytest.mark.xfail(strict=True, raises=coreset.InvalidArgumentError, reason="the names may have started again")
+@pytest.mark.parametrize(
+    "names",
+    [("1101", "1102", "1103", "1099"), ("day5", "day6", "day7", "day2")],
+    ids=["number", "counter"],
+)
+def test_bound_is_accepted_after_a_backfill_of_a_name_without_a_year(fleet, names):
+    for name in names:
+        fleet.ingest_everywhere(10 + names.index(name), partition=name)
+    fleet.finish_operation(fleet.client.drop_partitions(before=names[0]))
+    assert fleet.run_job()["point_count"] == 99
