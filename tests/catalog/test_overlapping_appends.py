@@ -109,3 +109,24 @@ def test_append_repeats_a_stored_file_only_with_its_weights(fleet, tmp_path, has
         with pytest.raises(coreset.ConflictError, match="repeats the rows"):
             append_files(fleet, tmp_path / name, [repeated], weight_column="sales")
     assert append_files(fleet, tmp_path / "second", [second], weight_column="sales") == 150
+
+
+def test_new_key_after_a_refusal_at_one_site_adds_no_rows_twice_at_the_others(fleet):
+    def write_batch(name, row_counts):
+        for index, (site, row_count) in enumerate(zip(fleet.SITES, row_counts, strict=True)):
+            (directory := fleet.input_root / site / name).mkdir(parents=True)
+            rows = make_rows(100, index if site == fleet.A else row_count + index)[:row_count]
+            make_frame(rows, has_ids=False).to_parquet(directory / "0.parquet")
+        return f"{fleet.input_root}/{{site}}/{name}"
+
+    def append_batch(pattern, **options):
+        with suppress(coreset.CoresetError):
+            fleet.finish_operation(fleet.client.ingest_files(pattern, **options))
+        return [site["row_count"] for site in fleet.client.list_partitions()]
+
+    assert append_batch(write_batch("first", [50, 50, 50])) == [50, 50, 50]
+    pattern = write_batch("second", [100, 70, 70])
+    assert append_batch(pattern) == [50, 120, 120]
+    for _ in range(2):
+        assert append_batch(pattern, key="remedy") == [150, 120, 120]
+    assert append_batch(pattern, key="deliberate") == [250, 190, 190]

@@ -301,7 +301,10 @@ proto::CatalogEntry plan_command(const CatalogState& state, const RequestContext
                            command,
                            held_partitions,
                            command.key().empty() ? command.adoption().key_checksum() : compute_checksum(command.key()),
-                           first_attempt_index};
+                           first_attempt_index,
+                           command.is_append() && !command.key().empty()
+                               ? state.get_operations().list_partly_refused_partitions(command.operation_id(), site)
+                               : std::set<PartitionNumber>()};
   check_site_accepts_command(input);
 
   proto::CatalogEntry entry;

@@ -131,10 +131,27 @@ void check_not_reweighted(const CommandInput& input, const PartitionList& partit
   }
 }
 
+// A site's refusal asks for a new key, and the operation is then repeated at all sites. Returns the partition that the
+// refused operation made of the same files at this site, or null.
+const PartitionState* find_partly_refused_append(const CommandInput& input, const proto::CatalogPartition& put,
+                                                 std::string_view target) {
+  const auto get_path = &proto::PartitionFile::path_checksum;
+  for (const PartitionState* partition : list_append_peers(input.site, target)) {
+    if (input.partly_refused_partitions.contains(partition->get_number()) &&
+        partition->description.key_checksum() == 0 && has_same_rows(partition->description, put) &&
+        std::ranges::equal(partition->files.view_checksums(), put.files(), {}, get_path, get_path))
+      return partition;
+  }
+  return nullptr;
+}
+
 MatchedPut match_append(const CommandInput& input, const proto::PartitionPut& put) {
   const std::string_view target = get_append_target(put.partition().name());
   MatchedPut addition{&put, get_next_append_name(input.site, target)};
-  if (input.has_new_key()) return addition;
+  if (input.has_new_key()) {
+    const PartitionState* committed = find_partly_refused_append(input, put.partition(), target);
+    return committed != nullptr ? match_partition(input, put, *committed) : addition;
+  }
   // Only their keys distinguish two appends of the same rows.
   const auto has_key = [&](const PartitionState& partition) {
     return input.key_checksum != 0 && partition.description.key_checksum() == input.key_checksum;

@@ -45,6 +45,8 @@ struct CommandInput {
   std::uint64_t key_checksum = 0;
   // No attempt at the command started before this index. Only an operation's attempts are known.
   std::uint64_t first_attempt_index = 0;
+  // See OperationHistory::list_partly_refused_partitions.
+  std::set<PartitionNumber> partly_refused_partitions{};
 
   [[nodiscard]] bool is_drop() const { return !command.drops().empty() || !command.drop_before().empty(); }
   // Whether the command says that its partitions shall have no rows, which includes those of their appends.

@@ -1,6 +1,7 @@
 #include "catalog/state/operation_history.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/error.h"
 
@@ -63,6 +64,34 @@ std::uint64_t OperationHistory::find_first_attempt_index(const proto::OperationR
       return entry->second;
   }
   return 0;
+}
+
+std::set<PartitionNumber> OperationHistory::list_partly_refused_partitions(std::string_view operation_id,
+                                                                           const SiteState& site) const {
+  std::set<PartitionNumber> numbers;
+  const proto::OperationRecord* operation = find_record(operation_id);
+  if (operation == nullptr) return numbers;
+  const auto has_refused = [&](const proto::OperationSite& other) {
+    return other.status().error_code() == static_cast<std::uint32_t>(ErrorCode::kConflict) &&
+           find_operation_site(*operation, other.name()) != nullptr;
+  };
+  for (const proto::OperationRecord& record : records_ | std::views::values) {
+    if (&record == operation || record.parameters().dataset() != operation->parameters().dataset()) continue;
+    const proto::OperationSite* result = find_operation_site(record, site.name);
+    if (result == nullptr || !site.commands.contains(result->command_id())) continue;
+    const proto::CommandRecord& command = site.commands.at(result->command_id());
+    const bool is_refused = std::ranges::any_of(record.sites(), has_refused);
+    for (const auto* partitions : {&command.added_partitions(), &command.repeated_partitions()}) {
+      for (const PartitionNumber number : *partitions) {
+        if (is_refused) {
+          numbers.insert(number);
+        } else {
+          numbers.erase(number);
+        }
+      }
+    }
+  }
+  return numbers;
 }
 
 const proto::OperationRecord* OperationHistory::find_record(std::string_view operation_id) const {

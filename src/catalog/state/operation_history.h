@@ -42,6 +42,10 @@ class OperationHistory {
   // Returns the base_index of the first operation that had the command of `record` and committed at any site, or 0.
   // Unlike the records, it does not expire.
   [[nodiscard]] std::uint64_t find_first_attempt_index(const proto::OperationRecord& record) const;
+  // Returns the partitions of `site` that were last ingested by an operation which another site of `operation_id` has
+  // refused with kConflict. Returns none for an unknown operation.
+  [[nodiscard]] std::set<PartitionNumber> list_partly_refused_partitions(std::string_view operation_id,
+                                                                         const SiteState& site) const;
   // In the order of their starts. Empty only if no operation has ever started.
   [[nodiscard]] const std::map<std::uint64_t, proto::OperationRecord>& get_records() const { return records_; }
   [[nodiscard]] const std::set<std::string, std::less<>>& get_running_ids() const { return running_ids_; }
