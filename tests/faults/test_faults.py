@@ -206,6 +206,7 @@ def test_log_accounts_for_every_byte_that_carries_a_drop_to_a_replica(tmp_path):
         scrapes += [cluster.scrape_log_bytes(), cluster.scrape_log_bytes()]
 
     assert log_path.read_text().count(f"notification of node={REPLICA_HOLDER} started") == 1
+    assert len(calls) <= 2
     for key, carried_bytes in carried.items():
         probe_bytes = scrapes[2][key] - scrapes[1][key]
         entry_bytes = scrapes[1][key] - scrapes[0][key] - probe_bytes
