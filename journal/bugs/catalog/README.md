@@ -284,3 +284,11 @@
 | [2964](2964-idle-timeout-left-the-log-unrepaired.md) | PostgreSQL's idle timeout left the log unrepaired |
 | [2965](2965-failed-seal-hid-an-interrupted-takeover.md) | A failed seal hid an interrupted takeover |
 | [2981](2981-tests-of-open-bugs.md) | Tests of open bugs that had none |
+| [3000](3000-adoption-deleted-the-last-copy.md) | Adoption deleted the last copy of a partition |
+| [3001](3001-open-bugs-of-directories-and-lost-commands.md) | Open bugs of sites' directories and lost commands |
+| [3020](3020-retry-of-decimals-undid-later-commands.md) | After an upgrade, a retry of decimals undid a later command |
+| [3021](3021-overlap-check-reread-partitions-and-ignored-weights.md) | The overlap check of an append reread partitions and ignored weights |
+| [3023](3023-new-key-after-a-refusal-doubled-other-sites.md) | A new key after one site's refusal doubled the other sites' rows |
+| [3060](3060-job-without-a-period-at-the-end-of-a-year.md) | A job was done without a period at the end of a year |
+| [3061](3061-substitute-holder-counted-a-late-batch-twice.md) | A substitute holder counted a late batch twice |
+| [3062](3062-labels-and-stray-words-refused-bounds.md) | Labels and stray words refused unambiguous bounds |

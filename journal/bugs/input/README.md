@@ -58,3 +58,4 @@
 | [2775](2775-permuted-tensors-of-an-earlier-release.md) | A model or dataset of f3085ca was combined with tensors in another order |
 | [2776](2776-rows-beside-the-region-directories.md) | `run` and `predict` omitted rows beside the region directories |
 | [2858](2858-registered-bool8-files-failed-after-an-upgrade.md) | Registered bool8 files failed after an upgrade |
+| [3022](3022-quoted-rows-thousands-and-subtotals.md) | Three rules for tables lost rows or read sums |
