@@ -3,7 +3,10 @@
 #include <fcntl.h>
 
 #include <string>
+#include <tuple>
 #include <utility>
+
+#include "base/error.h"
 
 namespace coreset {
 namespace {
@@ -20,6 +23,16 @@ PathResolver& get_resolver() {
 void confine_files(PathResolver resolver) { get_resolver() = std::move(resolver); }
 
 fs::path resolve_confined_path(const fs::path& path) { return get_resolver() ? get_resolver()(path) : path; }
+
+bool is_path_allowed(const fs::path& path) {
+  try {
+    std::ignore = resolve_confined_path(path);
+    return true;
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::kPermissionDenied) throw;
+    return false;
+  }
+}
 
 fs::path pin_open_file(int descriptor, const fs::path& path) {
   return get_resolver() ? fs::path("/proc/self/fd") / std::to_string(descriptor) : path;

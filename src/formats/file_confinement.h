@@ -17,6 +17,9 @@ void confine_files(PathResolver resolver);
 // Calls that resolver. Returns `path` in a process that is not confined.
 [[nodiscard]] std::filesystem::path resolve_confined_path(const std::filesystem::path& path);
 
+// Whether resolve_confined_path accepts `path`.
+[[nodiscard]] bool is_path_allowed(const std::filesystem::path& path);
+
 // A path whose ancestors no later rename or link can redirect. In a process that is not confined it is the plain path.
 class PinnedPath {
  public:

@@ -24,6 +24,7 @@ class InputFile {
  public:
   // Throws kInvalidArgument if `path` is missing or not a regular file, and kPermissionDenied if it is unreadable.
   // The confinement of the process does not apply to a registered file, whose rows are verified by their checksums.
+  // A caller that has applied its own confinement passes `is_registered` too.
   explicit InputFile(std::filesystem::path path, bool is_registered = false);
 
   [[nodiscard]] std::uint64_t get_size_bytes() const { return size_bytes_; }

@@ -1,6 +1,7 @@
 #include "formats/arrow/input_checks.h"
 
 #include <arrow/util/key_value_metadata.h>
+#include <fcntl.h>
 #include <parquet/exception.h>
 #include <parquet/file_reader.h>
 
@@ -18,6 +19,7 @@
 #include "formats/arrow/arrow_input_file.h"
 #include "formats/arrow/arrow_status.h"
 #include "formats/arrow/open_row_reader.h"
+#include "formats/file_confinement.h"
 #include "formats/input_listing.h"
 #include "formats/input_tree.h"
 #include "formats/stale_files.h"
@@ -28,10 +30,11 @@ namespace {
 namespace fs = std::filesystem;
 
 // Returns null if `path` is no Parquet file.
-std::shared_ptr<parquet::FileMetaData> read_footer(const fs::path& path) {
+std::shared_ptr<parquet::FileMetaData> read_footer(const fs::path& path, bool skips_confinement = false) {
   try {
     if (get_input_type(path) != fs::file_type::regular) return nullptr;
-    return parquet::ParquetFileReader::Open(make_arrow_file(std::make_shared<InputFile>(path)))->metadata();
+    return parquet::ParquetFileReader::Open(make_arrow_file(std::make_shared<InputFile>(path, skips_confinement)))
+        ->metadata();
   } catch (const parquet::ParquetException& error) {
     rethrow_io_error(error, path);
     return nullptr;
@@ -43,9 +46,19 @@ std::shared_ptr<parquet::FileMetaData> read_footer(const fs::path& path) {
   }
 }
 
-// Returns the files that the _metadata of `directory` lists.
-std::set<fs::path> read_summary(const fs::path& directory) {
-  const auto summary = read_footer(directory / "_metadata");
+// Reads the _metadata of the canonical ancestor of an input. A root may be one directory of a table, so this file may
+// be above the roots, unless it is a link. Only its entries below the input are used.
+std::shared_ptr<parquet::FileMetaData> read_ancestor_footer(const fs::path& directory) {
+  const fs::path path = directory / "_metadata";
+  if (is_path_allowed(path)) return read_footer(path);
+  if (is_object_uri(path)) return read_footer(path, true);
+  const FileDescriptor descriptor(PinnedPath(path).open_file(O_PATH));
+  return descriptor.is_open() ? read_footer(pin_open_file(descriptor.get(), path), true) : nullptr;
+}
+
+// Returns the files that `summary`, the _metadata of `directory` or null, lists.
+std::set<fs::path> list_summary_files(const fs::path& directory,
+                                      const std::shared_ptr<parquet::FileMetaData>& summary) {
   std::set<fs::path> files;
   for (int index = 0; summary && summary->num_columns() > 0 && index < summary->num_row_groups(); ++index) {
     const fs::path path = summary->RowGroup(index)->ColumnChunk(0)->file_path();
@@ -142,14 +155,14 @@ void check_parquet_summaries(std::span<const fs::path> paths) {
   const auto visit_summaries_above = [&](fs::path root, const auto& visitor) {
     while (root != get_parent_input(root)) {
       root = get_parent_input(root);
-      if (!summaries.contains(root)) summaries[root] = read_summary(root);
+      if (!summaries.contains(root)) summaries[root] = list_summary_files(root, read_ancestor_footer(root));
       visitor(root, summaries[root]);
     }
   };
   std::map<fs::path, std::vector<fs::path>> named_files;  // By directory.
   for (const fs::path& path : paths) {
     if (is_input_directory(path)) {
-      const fs::path directory = get_canonical_input(path);
+      const fs::path directory = resolve_confined_path(get_canonical_input(path));
       visit_summaries_above(directory, [&](const fs::path& root, const std::set<fs::path>& listed_files) {
         check_summary(root, listed_files, directory);
       });
@@ -173,7 +186,7 @@ void check_parquet_summaries(std::span<const fs::path> paths) {
     if (!is_input_directory(path) || !visited_paths.insert(get_canonical_input(path)).second) continue;
     pending.append_range(list_input_directory(path).directories);
     const fs::path directory = get_canonical_input(path);
-    check_summary(directory, read_summary(directory), directory);
+    check_summary(directory, list_summary_files(directory, read_footer(directory / "_metadata")), directory);
   }
 }
 
