@@ -103,3 +103,14 @@ def test_keyed_submission_with_regions_finds_its_job_after_a_retirement(fleet):
     assert submit_job(excluded_regions=["west"]) == job_id
     with pytest.raises(coreset.ConflictError, match="other parameters"):
         submit_job()
+
+
+def test_keyed_series_submission_with_regions_finds_a_job_that_is_identified_by_their_sites(fleet):
+    def submit_job(**options):
+        return fleet.client.submit_job(2, series="nightly", idempotency_key="night", **options)["job_id"]
+
+    fleet.ingest_everywhere(10)
+    # This request has the checksum that commit bbe29959 stores for the one with the region.
+    job_id = submit_job(excluded_sites=[C])
+    fleet.client.wait_for_job(job_id)
+    assert submit_job(excluded_regions=["west"]) == job_id

@@ -24,6 +24,14 @@ std::uint64_t compute_request_checksum(const proto::JobParameters& parameters, c
                                       parameters.SerializeAsString()));
 }
 
+std::uint64_t compute_request_checksum(const proto::JobParameters& parameters, const Float64Matrix* initial_centers,
+                                       const RegionSelection& regions, const std::string& series) {
+  std::uint64_t checksum = compute_request_checksum(parameters, initial_centers);
+  if (!regions.included.empty() || !regions.excluded.empty())
+    checksum = compute_checksum(fmt::format("{} {} {}", checksum, regions.included, regions.excluded));
+  return series.empty() ? checksum : compute_checksum(fmt::format("{} {}", checksum, series));
+}
+
 std::uint64_t compute_request_checksum(const std::string& source_job_id, const AssignOptions& options) {
   // Does not compile unless it names every option.
   const auto& [timeout_seconds, sites, excluded_sites, uses_newest_versions, dataset, first_partition, last_partition,
@@ -71,20 +79,20 @@ proto::JobRecord JobSubmitter::submit_job(proto::JobParameters parameters, const
                                           const std::vector<std::string>& initial_feature_names,
                                           const std::string& series, bool is_key_generated,
                                           const RegionSelection& regions) {
-  std::uint64_t checksum = compute_request_checksum(parameters, initial_centers);
-  if (!regions.included.empty() || !regions.excluded.empty())
-    checksum = compute_checksum(fmt::format("{} {} {}", checksum, regions.included, regions.excluded));
+  const std::uint64_t checksum = compute_request_checksum(parameters, initial_centers, regions, series);
   std::unique_lock series_lock(series_mutex_, std::defer_lock);
-  if (!series.empty()) {
-    checksum = compute_checksum(fmt::format("{} {}", checksum, series));
-    series_lock.lock();
-  }
+  if (!series.empty()) series_lock.lock();
   if (auto job = leader_.lifecycle.find_repeated_job(idempotency_key, checksum)) return *std::move(job);
   validate_name("dataset", parameters.dataset());
   const std::vector<std::string> outside_sites =
       list_sites_outside_regions(leader_.config, leader_.catalog.read_state()->get_dataset(parameters.dataset()),
                                  regions.included, regions.excluded);
   parameters.mutable_excluded_sites()->Add(outside_sites.begin(), outside_sites.end());
+  // The checksum that commit bbe29959 has stored covers the regions' sites instead of their names.
+  if (const std::uint64_t site_checksum = compute_request_checksum(parameters, initial_centers, {}, series);
+      site_checksum != checksum) {
+    if (auto job = leader_.lifecycle.find_repeated_job(idempotency_key, site_checksum)) return *std::move(job);
+  }
   if (!series.empty()) {
     if (const auto job = find_unfinished_job(leader_, parameters.dataset(), series)) {
       if ((idempotency_key.empty() || is_key_generated) && job->request_checksum() == checksum &&
