@@ -64,3 +64,13 @@ def test_recluster_job_keeps_its_rows_after_its_source_is_deleted(fleet):
     fleet.finish_operation(fleet.client.drop_partitions(["1"]))
     fleet.client.delete_job(source_id)
     assert fleet.finish_job(fleet.client.assign_labels(recluster_id))["total_weight"] == 60
+
+
+def test_recluster_job_keeps_the_other_sites_rows_after_a_retirement_and_its_sources_deletion(fleet):
+    fleet.ingest_everywhere(20, partition="1")
+    source_id = fleet.run_job(3)["job_id"]
+    recluster_id = fleet.finish_job(fleet.client.recluster_job(source_id, 2))["job_id"]
+    fleet.client.retire_site(fleet.B)
+    fleet.finish_operation(fleet.client.drop_partitions(["1"]))
+    fleet.client.delete_job(source_id)
+    assert fleet.finish_job(fleet.client.assign_labels(recluster_id, sites=[fleet.A]))["total_weight"] == 20

@@ -262,15 +262,23 @@ std::vector<proto::JobRecord> list_recluster_jobs(JobLifecycle& lifecycle, const
   return {std::from_range, job_ids | std::views::transform(std::bind_front(&JobLifecycle::get_record, &lifecycle))};
 }
 
-// Returns the first pin of a job with fixed versions, or an empty entry if it has one or its partitions are dead.
+// Returns the first pin of a job with fixed versions, or an empty entry if it has one or its partitions are dead. A
+// recluster job pins each site without a dead partition, since an assign job may label only some sites.
 proto::CatalogEntry plan_source_pin(const CatalogState& state, const proto::JobRecord& record, std::int64_t unix_ms) {
   const proto::JobSpecification& specification = record.specification();
   if (state.find_job(specification.job_id()) != nullptr) return {};
+  const std::string& dataset = specification.parameters().dataset();
   try {
-    return plan_job_pin(state, specification.job_id(), specification.parameters().dataset(),
-                        apply_pin(state, is_recluster_job(record) ? get_pin_job_id(record) : record.source_pin_job_id(),
-                                  record.versions()),
-                        unix_ms);
+    proto::VersionList versions = apply_pin(
+        state, is_recluster_job(record) ? get_pin_job_id(record) : record.source_pin_job_id(), record.versions());
+    for (proto::SiteVersion& version : *versions.mutable_versions()) {
+      if (!is_recluster_job(record) || version.partition_runs().empty()) continue;
+      const SiteState& site = *state.find_site(dataset, version.site());
+      const auto is_dead = [&](const PartitionState* partition) { return site.is_dead(*partition); };
+      if (std::ranges::any_of(site.list_partitions(version.partition_runs()), is_dead)) version.clear_partition_runs();
+    }
+    const proto::CatalogEntry entry = plan_job_pin(state, specification.job_id(), dataset, versions, unix_ms);
+    return is_recluster_job(record) && entry.job_changes(0).pins().empty() ? proto::CatalogEntry() : entry;
   } catch (const Error& error) {
     if (error.get_code() != ErrorCode::kNotFound) throw;
     return {};

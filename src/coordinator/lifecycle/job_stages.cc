@@ -131,7 +131,9 @@ void compute_job(const LeaderContext& leader, ActiveJob& job, const proto::JobRe
   check_rerun_digest(record, sources.get_sources(), result);
   if (!record.series().empty()) commit_series_result(leader, job, record);
   proto::JobProgress progress = job.get_progress();
-  add_pin_bytes(leader, job.job_id, progress);
+  // A recluster job's pin is part of the entry that deleted its source.
+  if (record.specification().parameters().kind() != proto::JOB_KIND_RECLUSTER)
+    add_pin_bytes(leader, job.job_id, progress);
   progress.clear_blocking_nodes();
   progress.set_completed_fraction(1);
   leader.lifecycle.update_active_job(job, [&](proto::JobRecord& stored) {
