@@ -67,7 +67,8 @@ bool has_only_seal(const proto::LogReply& store, std::uint64_t store_promise, co
 
 // Whether `replica` can be the job store that has led as `member`. A PostgreSQL server has any number of addresses.
 bool may_be_same_store(const proto::LogMember& replica, proto::LogMember member) {
-  if (have_same_timeline(replica.server(), member.server())) member.set_server(replica.server());
+  if (have_same_timeline(replica.server(), member.server()) || is_same_server(replica.server(), member.server()))
+    member.set_server(replica.server());
   return is_same_member(replica, member);
 }
 
@@ -78,10 +79,10 @@ bool is_former_server(const proto::LogReply& store, std::uint64_t store_promise,
   const proto::EpochEntry& last_entry = best_log.last_epoch_entry();
   const proto::EpochEntry& known_entry = store.summary().last_epoch_entry();
   const std::string& last_server = last_entry.new_members(0).server();
-  if (replica.server() == last_server) return false;
+  if (is_same_server(replica.server(), last_server)) return false;
   if (!known_entry.new_members().empty()) {
     const proto::LogMember& known_member = known_entry.new_members(0);
-    if (known_member.server() == last_server) return false;
+    if (is_same_server(known_member.server(), last_server)) return false;
     // An entry without a server does not show who has led, so only a later promotion identifies a former primary.
     if (known_member.server().empty() && store.location() == last_entry.new_members(0).location())
       return parse_timeline(replica.server()) < parse_timeline(last_server);

@@ -32,10 +32,15 @@ std::uint64_t parse_timeline(std::string_view server) {
   return timeline;
 }
 
+constexpr std::string_view kMountPointPrefix = ", mount_point=";
+
 std::string_view parse_mount_point(std::string_view server) {
-  constexpr std::string_view kPrefix = ", mount_point=";
-  const std::size_t offset = server.find(kPrefix);
-  return offset == std::string_view::npos ? std::string_view() : server.substr(offset + kPrefix.size());
+  const std::size_t offset = server.find(kMountPointPrefix);
+  return offset == std::string_view::npos ? std::string_view() : server.substr(offset + kMountPointPrefix.size());
+}
+
+bool is_same_server(std::string_view left, std::string_view right) {
+  return left.substr(0, left.find(kMountPointPrefix)) == right.substr(0, right.find(kMountPointPrefix));
 }
 
 bool is_same_member(const proto::LogMember& left, const proto::LogMember& right) {

@@ -26,6 +26,8 @@ enum class QuorumKind : std::uint8_t { kWrite, kRecovery };
 [[nodiscard]] std::uint64_t parse_timeline(std::string_view server);
 // Returns the mount point of a SQLite file at the end of a LogMember's `server`, or an empty string if it has none.
 [[nodiscard]] std::string_view parse_mount_point(std::string_view server);
+// Ignores the mount points: a file keeps its identity under another one, and earlier entries have none.
+[[nodiscard]] bool is_same_server(std::string_view left, std::string_view right);
 
 // Compares the nodes, the IDs and the job store's physical copy.
 [[nodiscard]] bool is_same_member(const proto::LogMember& left, const proto::LogMember& right);

@@ -285,6 +285,18 @@ TEST(TimelineTest, FormerServerStandsByForASuccessorOnTheSameOrALaterTimeline) {
   }
 }
 
+TEST(MountPointTest, FormerFileStandsByUnderAnyMountPoint) {
+  for (const char* former_server : {"inode=1", "inode=1, mount_point=/old"}) {
+    run_leader(3, [&](LogWorld& world, Leader& leader) {
+      restart_leader(world, leader, former_server);
+      world.clone_store("s0", "s1");
+      restart_leader(world, leader, "inode=2, mount_point=/");
+      world.get_node("s1").server = "inode=1, mount_point=/";
+      expect_standby(world, "s1");
+    });
+  }
+}
+
 TEST(TimelineTest, WaitCommitsAPromotionBeforeTheNextHeartbeat) {
   run_leader(3, [](LogWorld& world, Leader& leader) {
     restart_leader(world, leader, format_server("primary", 1));
