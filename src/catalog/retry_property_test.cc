@@ -66,7 +66,51 @@ class History {
     return refusal_count;
   }
 
+  // Runs keyed operations that all miss site b, and repeats them in order. Both sites must end with the same rows.
+  void repeat_missed_operations(std::size_t operation_count) {
+    std::vector<Intent> confirmed;
+    for (std::size_t index = 0; index < operation_count + 1; ++index) {
+      const auto kind = static_cast<Kind>(index == 0 ? 0 : draw_index(std::to_underlying(Kind::kRetire)));
+      const Intent intent{kind,
+                          "x",
+                          "",
+                          kDays[draw_index(2)],
+                          fmt::format("rows{}", index),
+                          std::to_string(++last_identifier_),
+                          true,
+                          true,
+                          step_ + 1,
+                          index == 0 ? std::set<std::string>() : std::set<std::string>{"b"}};
+      if (try_run_intent(intent)) confirmed.push_back(intent);
+    }
+    for (const Intent& intent : confirmed) std::ignore = try_run_intent(intent);
+    EXPECT_EQ(list_current_keys("b"), list_current_keys("a")) << trace_;
+  }
+
+  // Returns the keys of site b after an append that missed it, `corrections` of the day, and the append's retry.
+  std::multiset<std::uint64_t> repeat_corrected_append(std::span<const Kind> corrections, bool has_day) {
+    const auto make_intent = [&](Kind kind, const std::string& key, bool misses_site) {
+      return Intent{kind, "x",  "",   "1",       key,
+                    key,  true, true, step_ + 1, misses_site ? std::set<std::string>{"b"} : std::set<std::string>()};
+    };
+    EXPECT_TRUE(try_run_intent(make_intent(Kind::kIngest, "day", !has_day)));
+    const Intent append = make_intent(Kind::kAppend, "late", true);
+    EXPECT_TRUE(try_run_intent(append));
+    for (const Kind kind : corrections)
+      EXPECT_TRUE(try_run_intent(make_intent(kind, kind == Kind::kDrop ? "drop" : "complete", false)));
+    EXPECT_FALSE(try_run_intent(append));
+    return list_current_keys("b");
+  }
+
  private:
+  std::multiset<std::uint64_t> list_current_keys(const std::string& site_name) {
+    const auto state = leader_.read_state();
+    std::multiset<std::uint64_t> keys;
+    for (const PartitionState* partition : state->find_site("x", site_name)->list_current_partitions())
+      keys.insert(partition->description.key_checksum());
+    return keys;
+  }
+
   std::size_t draw_index(std::size_t count) { return mix_bits(++random_) % count; }
   std::string draw_element(const auto& elements) { return elements[draw_index(elements.size())]; }
 
@@ -275,6 +319,21 @@ TEST(RetryPropertyTest, RetryOfAConfirmedCommandUndoesNoLaterCommand) {
     refusal_count += History(seed).run_steps(24);
   }
   EXPECT_GT(refusal_count, 10'000U);
+}
+
+TEST(RetryPropertyTest, RetriesInTheirOriginalOrderCompleteAMissedSite) {
+  for (std::uint64_t seed = 0; seed < 1000 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    History(seed).repeat_missed_operations(2 + seed % 5);
+  }
+}
+
+TEST(RetryPropertyTest, RetriedAppendAddsNoRowsToACorrectedDay) {
+  const std::multiset expected_keys{compute_checksum(std::string("complete"))};
+  for (const auto& corrections : std::vector<std::vector<Kind>>{{Kind::kIngest}, {Kind::kDrop, Kind::kIngest}}) {
+    for (const bool has_day : {true, false})
+      EXPECT_EQ(History(0).repeat_corrected_append(corrections, has_day), expected_keys) << "has_day=" << has_day;
+  }
 }
 
 }  // namespace

@@ -219,7 +219,14 @@ def test_paused_local_export_does_not_replace_a_later_one(fleet, rows):
 
 @pytest.mark.parametrize(
     ("command_name", "expected_outcome"),
-    [("drop", (8, [DAY_2])), ("delete", (8, [])), ("ingest", (0, [DAY_1, DAY_2])), ("replace", (0, [DAY_1, DAY_3]))],
+    [
+        ("drop", (8, [DAY_2])),
+        ("delete", (8, [])),
+        ("ingest", (0, [DAY_1, DAY_2])),
+        ("replace", (0, [DAY_1, DAY_3])),
+        ("drop ingest", (8, [DAY_1, DAY_2])),
+        ("delete replace", (8, [DAY_3])),
+    ],
 )
 def test_drop_holds_against_a_local_ingest_that_is_listing_its_inputs(fleet, rows, command_name, expected_outcome):
     commands = {
@@ -241,7 +248,8 @@ def test_drop_holds_against_a_local_ingest_that_is_listing_its_inputs(fleet, row
                 wait_until(lambda: fcntl.fcntl(summary, fcntl.F_GETLEASE) != fcntl.F_WRLCK)
                 ingest.send_signal(signal.SIGSTOP)
                 fcntl.fcntl(summary, fcntl.F_SETLEASE, fcntl.F_UNLCK)
-                commands[command_name]()
+                for name in command_name.split():
+                    commands[name]()
             finally:
                 ingest.send_signal(signal.SIGCONT)
     names = fleet.list_partition_names()

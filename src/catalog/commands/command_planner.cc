@@ -232,6 +232,8 @@ void plan_first_attempt(const CatalogState& state, const CommandInput& input, pr
     check_contents(dataset, input, difference);
     if (try_require_name(input, difference.puts, change)) return;
     add_effects(input, difference, change);
+    if (const auto index = find_retry_order_index(state, input, difference))
+      change.mutable_command()->set_first_attempt_index(*index);
   }
   bind_copies(input, difference.puts, change);
 }

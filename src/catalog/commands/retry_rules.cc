@@ -28,17 +28,32 @@ std::string describe_operation(const CommandInput& input) {
                      input.context.dataset, input.context.site);
 }
 
+bool has_later_bound(const std::multimap<std::uint64_t, std::string>& bounds, std::string_view name,
+                     std::uint64_t index) {
+  return std::any_of(bounds.upper_bound(index), bounds.end(),
+                     [&](const auto& entry) { return is_dropped_before(name, entry.second); });
+}
+
 // Whether a command that started after `base_index` has named the partition, or a bound that covers it.
 bool is_named(const SiteState& site, std::string_view name, std::uint64_t base_index) {
-  return get_name_state(site, name).touch_index > base_index ||
-         std::any_of(site.touched_bounds.upper_bound(base_index), site.touched_bounds.end(),
-                     [&](const auto& entry) { return is_dropped_before(name, entry.second); });
+  return get_name_state(site, name).touch_index > base_index || has_later_bound(site.touched_bounds, name, base_index);
+}
+
+// Whether a command whose first attempt follows `index` has dropped the partition or replaced its rows. An operation
+// that did so at another site counts at `site` too, where it may have found nothing to replace.
+bool has_later_correction(const DatasetCatalog& dataset, const SiteState& site, std::string_view name,
+                          std::uint64_t index) {
+  const NameState& state = get_name_state(site, name);
+  return state.removal_order_index > index || has_later_bound(site.ordered_bounds, name, index) ||
+         (state.order_index > index && std::ranges::any_of(dataset.sites, [&](const auto& entry) {
+            return get_name_state(entry.second, name).removal_order_index == state.order_index;
+          }));
 }
 
 // Whether a drop, a deletion or a retirement that started after `base_index` has covered the name.
 bool is_removed(const SiteState& site, std::string_view name, std::uint64_t base_index) {
-  return site.touch_all_index > std::max(base_index, site.replacement_index) ||
-         (site.find_current_partition(name) == nullptr && is_named(site, name, base_index));
+  return site.drop_all_index > base_index || get_name_state(site, name).drop_index > base_index ||
+         has_later_bound(site.touched_bounds, name, base_index);
 }
 
 // Whether a deletion, a retirement or a replacement has covered all names of the site after `index`. The calls for
@@ -49,7 +64,8 @@ bool has_later_removal(const DatasetCatalog& dataset, const CommandInput& input,
     return command.kind() == proto::DatasetCommand::KIND_DELETE ||
            (command.site() == input.context.site && command.kind() != proto::DatasetCommand::KIND_RETURN);
   };
-  return (input.command.has_table() ? input.site.file_replacement_index : input.site.replacement_index) > index ||
+  const SiteState& site = input.site;
+  return (input.command.has_table() ? site.file_replacement_order_index : site.replacement_order_index) > index ||
          std::any_of(dataset.commands.upper_bound(index), dataset.commands.end(), is_removal);
 }
 
@@ -326,8 +342,10 @@ void check_keeps_later_commands(const DatasetCatalog& dataset, const CommandInpu
                                 const CommandDifference& difference, std::uint64_t first_index) {
   if (first_index == 0) return;
   const bool covers_all_names = has_later_removal(dataset, input, first_index);
-  const auto check_name = [&](const std::string& name, bool is_added_later) {
-    if (!is_added_later && !covers_all_names && !is_named(input.site, name, first_index)) return;
+  const auto check_name = [&](const std::string& name, bool is_superseded) {
+    if (!is_superseded && !covers_all_names && get_name_state(input.site, name).order_index <= first_index &&
+        !has_later_bound(input.site.ordered_bounds, name, first_index))
+      return;
     throw Error(ErrorCode::kConflict, "{}: a later command on partition={} has superseded this {}; {}",
                 describe_operation(input), name, input.command.has_table() ? "call" : "one",
                 input.command.has_table() ? "nothing was changed. If this is no late retry, pass a new key"
@@ -339,10 +357,14 @@ void check_keeps_later_commands(const DatasetCatalog& dataset, const CommandInpu
   for (const PartitionState* removed : difference.removed_partitions) {
     const proto::CatalogPartition& stored = removed->description;
     check_name(stored.name(), stored.table_id().empty() && stored.row_count() > 0 && later_commit != commits.end() &&
-                                  stored.added_version() >= later_commit->version);
+                                  stored.added_version() >= later_commit->version &&
+                                  !input.site.retry_versions.contains(stored.added_version()));
   }
   for (const MatchedPut& put : difference.puts) {
-    if (put.effect == PutEffect::kAddition) check_name(put.name, false);
+    if (put.effect != PutEffect::kAddition) continue;
+    const std::string target(input.command.is_append() ? get_append_target(put.name) : "");
+    if (!target.empty() && has_later_correction(dataset, input.site, target, first_index)) check_name(target, true);
+    check_name(put.name, false);
   }
 }
 
@@ -353,6 +375,20 @@ std::uint64_t find_earlier_operation_index(const CatalogState& state, const Comm
   if (operation == nullptr || !is_identified || input.command.has_table()) return 0;
   const std::uint64_t first_index = state.get_operations().find_first_attempt_index(*operation);
   return first_index < operation->base_index() ? first_index : 0;
+}
+
+std::optional<std::uint64_t> find_retry_order_index(const CatalogState& state, const CommandInput& input,
+                                                    const CommandDifference& difference) {
+  const proto::Command& command = input.command;
+  const TableHistory& tables = state.get_dataset(input.context.dataset).table_history;
+  const std::uint64_t first_index = command.has_table() && !command.has_if_version()
+                                        ? tables.find_first_index(input.context.site, command.table().selection())
+                                        : find_earlier_operation_index(state, input);
+  if (first_index != 0) return first_index;
+  if (!input.has_new_key() && difference.is_empty() &&
+      input.site.fingerprints.contains(compute_fingerprint(input, difference)))
+    return 0;
+  return std::nullopt;
 }
 
 }  // namespace coreset

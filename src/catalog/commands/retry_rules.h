@@ -1,6 +1,7 @@
 // The rules that keep a late or concurrent command from undoing another (docs/data-versions.md).
 #pragma once
 
+#include <optional>
 #include <string>
 
 #include "catalog/commands/command_difference.h"
@@ -26,5 +27,9 @@ void check_keeps_later_commands(const DatasetCatalog& dataset, const CommandInpu
 
 // Returns the base of the earlier operation that the command repeats at a site without a record of its key, or 0.
 [[nodiscard]] std::uint64_t find_earlier_operation_index(const CatalogState& state, const CommandInput& input);
+
+// Returns CommandRecord's first_attempt_index, or nothing if the command is no known retry.
+[[nodiscard]] std::optional<std::uint64_t> find_retry_order_index(const CatalogState& state, const CommandInput& input,
+                                                                  const CommandDifference& difference);
 
 }  // namespace coreset

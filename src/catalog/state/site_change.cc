@@ -99,10 +99,37 @@ void apply_schema(std::uint64_t index, const proto::DatasetSchema& schema, SiteS
   if (has_column_names(schema)) site.column_name_checksums.insert(compute_column_name_checksum(schema));
 }
 
+// Records the change's position in the order of first attempts.
+void apply_order(std::uint64_t index, std::uint64_t start_index, const proto::SiteChange& change, SiteState& site) {
+  const bool is_retry = change.command().has_first_attempt_index();
+  const std::uint64_t order_index = is_retry ? change.command().first_attempt_index() + 1 : start_index;
+  const auto advance_index = [&](std::uint64_t& stored) { stored = std::max(stored, order_index); };
+  if (is_retry && change.version() != 0) site.retry_versions.insert(change.version());
+  for (const std::string& name : change.touched_names()) {
+    advance_index(site.names[name].order_index);
+    if (site.names[name].current == 0) advance_index(site.names[name].removal_order_index);
+  }
+  for (const proto::PartitionRemoval& removal : change.removals()) {
+    const proto::CatalogPartition& removed = site.get_partition(removal.number()).description;
+    const PartitionState* current = site.find_current_partition(removed.name());
+    if (change.has_command() && (current == nullptr || !has_same_rows(current->description, removed)))
+      advance_index(site.names[removed.name()].removal_order_index);
+  }
+  if (!change.touched_before().empty()) site.ordered_bounds.emplace(order_index, change.touched_before());
+  if (!change.touches_all_names() || !change.has_command()) return;
+  const std::uint64_t replacement_index = is_retry ? order_index : index;
+  site.replacement_order_index = std::max(site.replacement_order_index, replacement_index);
+  if (!change.has_table())
+    site.file_replacement_order_index = std::max(site.file_replacement_order_index, replacement_index);
+}
+
 void apply_names(std::uint64_t index, const proto::SiteChange& change, SiteState& site) {
   const std::uint64_t start_index = change.has_command() ? std::min(change.command().base_index() + 1, index) : index;
+  apply_order(index, start_index, change, site);
   for (const std::string& name : change.touched_names()) {
-    site.names[name].touch_index = std::max(site.names[name].touch_index, start_index);
+    NameState& state = site.names[name];
+    state.touch_index = std::max(state.touch_index, start_index);
+    if (state.current == 0) state.drop_index = std::max(state.drop_index, start_index);
   }
   for (const std::string& name : change.purged_names()) {
     site.names[name].purge_version = site.version;
@@ -110,8 +137,7 @@ void apply_names(std::uint64_t index, const proto::SiteChange& change, SiteState
   }
   if (!change.touched_before().empty()) site.touched_bounds.emplace(start_index, change.touched_before());
   if (!change.touches_all_names()) return;
-  if (change.has_command()) site.replacement_index = index;
-  if (change.has_command() && !change.has_table()) site.file_replacement_index = index;
+  if (!change.has_command()) site.drop_all_index = index;
   site.touch_all_index = std::max(site.touch_all_index, start_index);
   site.touch_all_version = std::max(site.touch_all_version, change.version());
 }

@@ -80,6 +80,12 @@ struct NameState {
   std::vector<PartitionNumber> partitions;
   // The first index after the base of every command that has named it, whether or not that changed anything.
   std::uint64_t touch_index = 0;
+  // The same, of the commands that have dropped it.
+  std::uint64_t drop_index = 0;
+  // Like touch_index, but a retry counts with the base of its first attempt.
+  std::uint64_t order_index = 0;
+  // The same, of the commands that have dropped the name or replaced its rows.
+  std::uint64_t removal_order_index = 0;
   // The last versions that changed it and that purged it.
   std::uint64_t change_version = 0;
   std::uint64_t purge_version = 0;
@@ -165,11 +171,18 @@ struct SiteState {
   // Like NameState's touch_index and change_version, for each --replace and retirement.
   std::uint64_t touch_all_index = 0;
   std::uint64_t touch_all_version = 0;
-  // Of the last replacement that was no table's, and of the last one of any kind.
-  std::uint64_t file_replacement_index = 0;
-  std::uint64_t replacement_index = 0;
+  // Of the last deletion or retirement.
+  std::uint64_t drop_all_index = 0;
+  // Of the last replacement that was no table's, and of the last one of any kind. A retry counts from its first
+  // attempt.
+  std::uint64_t file_replacement_order_index = 0;
+  std::uint64_t replacement_order_index = 0;
   // The bound of each drop with --before, by its touch_index.
   std::multimap<std::uint64_t, std::string> touched_bounds;
+  // The same by its order_index.
+  std::multimap<std::uint64_t, std::string> ordered_bounds;
+  // The versions that retries have committed.
+  std::set<std::uint64_t> retry_versions;
   std::unordered_map<std::string, proto::CommandRecord> commands;  // By command_id.
   std::set<std::string, std::less<>> fingerprints;
   std::set<std::uint64_t> key_checksums;
