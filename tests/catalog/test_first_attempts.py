@@ -114,3 +114,22 @@ def test_keyed_series_submission_with_regions_finds_a_job_that_is_identified_by_
     job_id = submit_job(excluded_sites=[C])
     fleet.client.wait_for_job(job_id)
     assert submit_job(excluded_regions=["west"]) == job_id
+
+
+@pytest.mark.xfail(
+    strict=True, raises=coreset.ConflictError, reason="the retry of an ingest without a key counts as new"
+)
+def test_keyed_correction_completes_a_failed_site_after_the_retry_of_an_ingest_without_a_key(fleet, rows):
+    def ingest_day(day, **options):
+        pattern = fleet.write_day(day, rows, sites=sites)
+        operation = fleet.client.ingest_files(pattern, partition=DAY_1, ignore_columns=["shopper"], **options)
+        fleet.finish_operation(operation)
+
+    sites = [A, C]
+    for day, key in ((1, None), (2, "correction")):
+        with pytest.raises(coreset.CoresetError, match="1 of 3 sites failed"):
+            ingest_day(day, key=key)
+    sites = [A, B, C]
+    with pytest.raises(coreset.CoresetError, match="2 of 3 sites failed"):
+        ingest_day(1)
+    ingest_day(2, key="correction")
