@@ -292,3 +292,7 @@
 | [3060](3060-job-without-a-period-at-the-end-of-a-year.md) | A job was done without a period at the end of a year |
 | [3061](3061-substitute-holder-counted-a-late-batch-twice.md) | A substitute holder counted a late batch twice |
 | [3062](3062-labels-and-stray-words-refused-bounds.md) | Labels and stray words refused unambiguous bounds |
+| [3040](3040-retries-in-order-refused-the-later-command.md) | Retries in their original order refused the later command |
+| [3041](3041-retried-append-doubled-late-rows.md) | A retried append added late rows to a corrected day |
+| [3046](3046-replacement-hid-a-deletion-from-a-listing-ingest.md) | A replacement hid a deletion from an ingest that was listing |
+| [3047](3047-former-store-led-under-another-mount-point.md) | A former SQLite file took over under another mount point |

@@ -46,3 +46,4 @@
 | [2760](2760-names-with-list-syntax.md) | A purge of `[2030]` erased `2030` |
 | [2805](2805-estimate-had-no-seed.md) | `coreset estimate` could not be given a job's seed |
 | [2939](2939-links-led-out-of-the-roots.md) | Links led out of `input_roots` and `output_roots` |
+| [3042](3042-summary-above-a-root-was-ignored.md) | An operation ingested stale parts below a root per site |

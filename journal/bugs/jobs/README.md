@@ -59,3 +59,6 @@
 | [2933](2933-slices-outlived-a-reset-log.md) | Slices outlived a purge after the log was reset |
 | [2934](2934-start-centers-kept-a-purged-row.md) | A relay kept a start center that was a purged row |
 | [2935](2935-cancelled-job-kept-a-purged-anchor.md) | A cancelled job kept a purged anchor in the job store |
+| [3043](3043-series-key-conflicted-after-the-upgrade.md) | A keyed series job with regions conflicted after the upgrade |
+| [3044](3044-recluster-job-inherited-no-pin-after-a-retirement.md) | A recluster job inherited no pin after a retirement |
+| [3045](3045-recluster-job-exceeded-its-budget.md) | A recluster job exceeded its budget of 0 bytes |
