@@ -133,3 +133,20 @@ def test_keyed_correction_completes_a_failed_site_after_the_retry_of_an_ingest_w
     with pytest.raises(coreset.CoresetError, match="2 of 3 sites failed"):
         ingest_day(1)
     ingest_day(2, key="correction")
+
+
+def test_keyed_retry_keeps_a_later_correction_that_changed_nothing_at_the_failed_site(fleet):
+    def ingest_files(name, row_counts, **options):
+        for site, row_count in row_counts.items():
+            (fleet.input_root / site).mkdir(parents=True, exist_ok=True)
+            np.save(fleet.input_root / site / f"{name}.npy", make_rows(row_count, seed=row_count))
+        pattern = f"{fleet.input_root}/{{site}}/{name}.npy"
+        fleet.finish_operation(fleet.client.ingest_files(pattern, partition=DAY_1, **options))
+
+    ingest_files("original", {A: 100, B: 200, C: 300})
+    with pytest.raises(coreset.CoresetError, match="1 of 3 sites failed"):
+        ingest_files("wrong", {A: 11, C: 13}, key="wrong")
+    ingest_files("corrected", {A: 101, B: 200, C: 301})
+    with pytest.raises(coreset.ConflictError):
+        ingest_files("wrong", {B: 12}, key="wrong")
+    assert fleet.client.list_partitions(site=B)[0]["row_count"] == 200

@@ -47,16 +47,22 @@ def test_no_id_is_relocated_if_both_nights_have_late_rows():
     assert second.report_["drift"]["relocated_ids"] == []
 
 
-@pytest.mark.parametrize("new_row_count", [3300, 30_000])
-def test_rows_that_stay_in_a_window_of_two_days_keep_their_ids_or_are_listed(fleet, new_row_count):
-    features = make_features(6, 6000 + new_row_count)
-    rows = np.c_[features, 86400 * np.repeat([1, 2, 3], [3000, 3000, new_row_count])]
+SHRINKING_WINDOW = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the smaller days count as late rows")
+
+
+@pytest.mark.parametrize(
+    ("row_counts", "k"),
+    [([3000, 3000, 3300], 12), ([3000, 3000, 30_000], 12), pytest.param([6000, 1000, 200], 8, marks=SHRINKING_WINDOW)],
+)
+def test_rows_that_stay_in_a_window_of_two_days_keep_their_ids_or_are_listed(fleet, row_counts, k):
+    days = np.repeat([1, 2, 3], row_counts)
+    rows = np.c_[make_features(6, len(days)), 86400 * days]
     labels = []
-    for window in (rows[:6000], rows[3000:]):
+    for window in (rows[days < 3], rows[days > 1]):
         fleet.ingest_rows(fleet.A, window, replace=True)
-        report = fleet.run_job(12, series="nightly", allow_empty_sites=True)
+        report = fleet.run_job(k, series="nightly", allow_empty_sites=True)
         centers = fleet.client.fetch_centers(report["job_id"])
-        labels.append(np.square(rows[3000:6000, None] - centers).sum(axis=2).argmin(axis=1))
+        labels.append(np.square(rows[days == 2, None] - centers).sum(axis=2).argmin(axis=1))
     assert set(labels[0][labels[0] != labels[1]]) <= set(report["drift"]["relocated_ids"])
 
 

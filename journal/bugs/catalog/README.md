@@ -296,3 +296,5 @@
 | [3041](3041-retried-append-doubled-late-rows.md) | A retried append added late rows to a corrected day |
 | [3046](3046-replacement-hid-a-deletion-from-a-listing-ingest.md) | A replacement hid a deletion from an ingest that was listing |
 | [3047](3047-former-store-led-under-another-mount-point.md) | A former SQLite file took over under another mount point |
+| [3080](3080-keyed-retry-undid-a-correction.md) | A keyed retry undid a correction that had changed nothing at its site |
+| [3081](3081-open-remainders-of-appends-gaps-and-late-rows.md) | Open: remainders of the fixes of appends, gaps and late rows |

@@ -385,6 +385,12 @@ std::optional<std::uint64_t> find_retry_order_index(const CatalogState& state, c
                                         ? tables.find_first_index(input.context.site, command.table().selection())
                                         : find_earlier_operation_index(state, input);
   if (first_index != 0) return first_index;
+  // An operation with new parameters is no retry, even at a site that already has its result.
+  if (const proto::OperationRecord* operation = state.get_operations().find_record(command.operation_id())) {
+    // The index is 0 until some site has committed.
+    const std::uint64_t attempt_index = state.get_operations().find_first_attempt_index(*operation);
+    if (attempt_index == 0 || attempt_index >= operation->base_index()) return std::nullopt;
+  }
   if (!input.has_new_key() && difference.is_empty() &&
       input.site.fingerprints.contains(compute_fingerprint(input, difference)))
     return 0;
