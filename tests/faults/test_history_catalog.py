@@ -1,10 +1,11 @@
 """Seeded runs of the history checker's `catalog` workload, and edited histories that break each of its rules."""
 
+import os
 from dataclasses import replace
 
 import pytest
 
-from history.api import FINAL_STATES, ApiClient
+from history.api import FINAL_STATES, ApiClient, wait_until
 from history.catalog.intents import HOLDERS, SITES, Intent, build_arguments, make_marker
 from history.catalog.lossy_proxy import LossyProxy
 from history.catalog.record import JOB_STORE, Record
@@ -62,6 +63,40 @@ def test_command_prints_its_own_version_after_a_lost_reply(tmp_path, intent, exp
     [expected] = committed_versions
     assert (output["version"], output["row_count"]) == (2, expected_row_count)
     assert {key: output[key] for key in expected} == expected
+
+
+def test_restored_disk_must_erase_purged_rows_once_its_daemon_reaches_a_coordinator(tmp_path, monkeypatch):
+    def search_and_reconnect(**arguments):
+        result = search_disk(**arguments)
+        run.cluster.set_link_state("region", "region-1", "up")
+        return result
+
+    with open_catalog_run(CatalogOptions(), tmp_path) as run:
+        for holder in (SITE, REPLICA):
+            run.hosts[holder].run_intent(Intent("ingest", DATASET, SITE, (0,)))
+        run.hosts[SITE].run_intent(Intent("ingest", DATASET, SITE, (1,)))
+        run.storage.take_backup(REPLICA)
+        run.hosts[REPLICA].run_intent(Intent("drop", DATASET, SITE, dropped_names=("a",), is_purge=True))
+        commands = run.make_command_client()
+        wait_until(lambda: not commands.fetch_listing(DATASET)["pending_purges"], "the purge")
+        run.cluster.set_link_state("region", "region-1", "cut")
+        run.storage.restore_backup(REPLICA, run.make_random())
+        search_disk = run.hosts[REPLICA].search_disk
+        monkeypatch.setattr(run.hosts[REPLICA], "search_disk", search_and_reconnect)
+        run.audit_cluster([DATASET])
+    record, marker = Record(read_operations([tmp_path / HISTORY_NAME])), make_marker(DATASET, SITE, 0)
+    assert marker in get_audit_search(record, "idle", REPLICA)["markers"]
+    assert check_record(record).violations == []
+    get_audit_search(record, "synchronized", REPLICA)["markers"].append(marker)
+    assert find_violated_rules(record.operations) == {"purge_erases"}
+
+
+def test_backup_ignores_an_ended_command_whose_process_id_is_reused(tmp_path):
+    with open_catalog_run(CatalogOptions(), tmp_path) as run:
+        run.hosts[SITE].run_intent(Intent("ingest", DATASET, SITE, (0,)))
+        [process] = run.hosts[SITE].processes
+        process.pid = os.getpid()
+        run.storage.take_backup(SITE)
 
 
 @pytest.fixture(scope="module")

@@ -98,6 +98,23 @@ class ApiClient:
             query = f"&before_sequence={page[-1]['sequence']}"
         return jobs
 
+    def wait_for_synchronized_sites(self) -> None:
+        """Waits until each site's daemon has synchronized its disk since its start, and sends it only probes.
+
+        Until then, the catalog cannot know that the disk was restored, and so lists no pending purge for it.
+        """
+
+        def list_sites() -> list[Json]:
+            return [node for node in self.call("GET", "/v1/nodes").parse_json()["nodes"] if node["role"] == "site"]
+
+        def is_synchronized(node: Json) -> bool:
+            is_new_probe = node["last_success_unix_ms"] != cached_probe_times[node["name"]]
+            return is_new_probe and node["is_up"] and "not yet synchronized" not in (node["error"] or "")
+
+        # The coordinator caches its last probe, which the daemon may have answered before the restore.
+        cached_probe_times = {node["name"]: node["last_success_unix_ms"] for node in list_sites()}
+        wait_until(lambda: all(map(is_synchronized, list_sites())), "the synchronization of every site")
+
     def fetch_log_bytes(self) -> dict[str, int]:
         """Returns the leader's traffic to the log's replicas, which includes the probes of this request."""
 

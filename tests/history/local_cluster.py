@@ -6,7 +6,7 @@ import signal
 import subprocess
 import threading
 from collections import defaultdict
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
 from pathlib import Path
 from typing import Self
@@ -16,8 +16,11 @@ from history.operations import Json
 from history.programs import build_command, run_command
 
 
-def wait_until_stopped(process_id: int) -> None:
-    """Waits until SIGSTOP has reached every thread of the process, or the process has ended."""
+def wait_until_stopped(process_id: int, has_ended: Callable[[], bool] = lambda: False) -> None:
+    """Waits until SIGSTOP has reached every thread of the process, or the process has ended.
+
+    The kernel reuses `process_id` once the process is reaped, which `has_ended` must then report.
+    """
 
     def has_stopped() -> bool:
         with suppress(FileNotFoundError, ProcessLookupError):
@@ -25,7 +28,13 @@ def wait_until_stopped(process_id: int) -> None:
             return all(path.read_text().rsplit(") ", 1)[1][0] in "TZ" for path in paths)
         return False
 
-    wait_until(has_stopped, f"all threads of process_id={process_id} to stop")
+    wait_until(lambda: has_ended() or has_stopped(), f"all threads of process_id={process_id} to stop")
+
+
+def stop_process(process: "subprocess.Popen[str]") -> None:
+    """Sends SIGSTOP and waits for it. Has no effect on a process that has ended."""
+    process.send_signal(signal.SIGSTOP)
+    wait_until_stopped(process.pid, lambda: process.returncode is not None)
 
 
 def signal_children(process_id: int, signal_number: signal.Signals) -> list[int]:

@@ -99,8 +99,9 @@ def check_erasure(timeline: Timeline) -> Iterator[Violation]:
                 )
                 if is_ingested_again or get_confirmation_time(timeline, state, holder, search) > search.start:
                     continue
-                # A restored disk erases the rows when its daemon reaches a coordinator, which the audit waits for.
-                if "phase" in search.arguments or not timeline.record.has_restore(holder, purge_time, search.end):
+                # A restored disk erases the rows when its daemon reaches a coordinator.
+                is_synchronized = search.arguments.get("phase") in ("synchronized", "collected")
+                if is_synchronized or not timeline.record.has_restore(holder, purge_time, search.end):
                     message = f"holder={holder} has content={content} at {search.start:.3f}"
                     yield Violation(
                         "purge_erases", f"{message}, after it confirmed the purge of version={state.version}"

@@ -111,6 +111,9 @@ class CatalogRun:
                 wait_until(partial(self._has_no_pending_purge, commands, dataset), f"the purges of dataset={dataset}")
             for host in self.hosts.values():
                 host.search_disk(phase="idle")
+            ApiClient(self.cluster.config_path).wait_for_synchronized_sites()
+            for host in self.hosts.values():
+                host.search_disk(phase="synchronized")
             done_job_ids = [job_id for job_id in jobs.list_jobs() if jobs.finish_job(job_id)["state"] == "done"]
             for job_id in done_job_ids[:4]:
                 jobs.run_job("rerun", source_job_id=job_id)

@@ -16,7 +16,7 @@ from history.api import ApiClient, wait_until
 from history.catalog.hosts import Host
 from history.catalog.record import JOB_STORE
 from history.faults import MAX_FAULT_SECONDS
-from history.local_cluster import LocalCluster, wait_until_stopped
+from history.local_cluster import LocalCluster, stop_process
 from history.operations import HistoryWriter
 from history.postgresql import PostgresqlServer
 
@@ -164,8 +164,7 @@ class StorageFaultDriver:
             self._cluster.stop_node(name)
             processes = host.processes if host else []
             for process in processes:
-                process.send_signal(signal.SIGSTOP)
-                wait_until_stopped(process.pid)
+                stop_process(process)
             yield processes
 
     def _restore_job_store(self, action: str, backup_path: Path | None) -> None:

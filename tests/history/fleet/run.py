@@ -89,6 +89,7 @@ class FleetRun:
         with self.history.record_operation("audit") as result:
             for clients in self.datasets.values():
                 clients.run_night()
+            ApiClient(self.cluster.config_path).wait_for_synchronized_sites()
             self._wait_for_purges()
             wait_until(self._are_copies_complete, "missing_copy_count=0")
             self._record_copies("copied")
