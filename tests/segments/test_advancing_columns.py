@@ -47,12 +47,9 @@ def test_no_id_is_relocated_if_both_nights_have_late_rows():
     assert second.report_["drift"]["relocated_ids"] == []
 
 
-SHRINKING_WINDOW = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the smaller days count as late rows")
-
-
 @pytest.mark.parametrize(
     ("row_counts", "k"),
-    [([3000, 3000, 3300], 12), ([3000, 3000, 30_000], 12), pytest.param([6000, 1000, 200], 8, marks=SHRINKING_WINDOW)],
+    [([3000, 3000, 3300], 12), ([3000, 3000, 30_000], 12), ([6000, 1000, 200], 8), ([200, 1000, 6000], 8)],
 )
 def test_rows_that_stay_in_a_window_of_two_days_keep_their_ids_or_are_listed(fleet, row_counts, k):
     days = np.repeat([1, 2, 3], row_counts)

@@ -44,6 +44,17 @@ std::optional<double> find_majority_value(SizedCenters sized, std::size_t column
   return std::nullopt;
 }
 
+// Returns the total size of the centers that have `value` in `column`. Unknown sizes share `default_size` equally.
+double sum_sizes_at_value(SizedCenters sized, std::size_t column, double value, double negligible_cost,
+                          double default_size) {
+  double size = 0;
+  for (std::size_t row = 0; row < sized.centers.row_count; ++row) {
+    if (std::abs(sized.centers.get_row(row)[column] - value) > std::sqrt(negligible_cost)) continue;
+    size += sized.sizes.empty() ? default_size / static_cast<double>(sized.centers.row_count) : sized.sizes[row];
+  }
+  return size;
+}
+
 }  // namespace
 
 std::vector<std::uint32_t> find_neighbors(Float64MatrixView centers) {
@@ -100,7 +111,16 @@ std::optional<double> find_majority_shift(SizedCenters centers, SizedCenters oth
   const double negligible_cost = kNegligibleCostShare * std::ranges::min(find_neighbor_costs(centers.centers));
   const std::optional<double> value = find_majority_value(centers, column, negligible_cost);
   const std::optional<double> other_value = find_majority_value(others, column, negligible_cost);
-  return value && other_value ? std::optional(*other_value - *value) : std::nullopt;
+  if (!value || !other_value) return std::nullopt;
+  const double default_size = others.sizes.empty() ? 1 : std::ranges::fold_left(others.sizes, 0.0, std::plus());
+  // The shared day of a sliding window has as many rows on both nights, however small its share of one of them is.
+  const auto has_stationary_rows = [&](SizedCenters majority, SizedCenters minority, double majority_value) {
+    return sum_sizes_at_value(minority, column, majority_value, negligible_cost, default_size) >=
+           kMinStationaryShare * sum_sizes_at_value(majority, column, majority_value, negligible_cost, default_size);
+  };
+  if (has_stationary_rows(centers, others, *value) || has_stationary_rows(others, centers, *other_value))
+    return std::nullopt;
+  return *other_value - *value;
 }
 
 }  // namespace coreset

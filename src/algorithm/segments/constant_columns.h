@@ -33,6 +33,7 @@ struct SizedCenters {
 };
 
 // Returns by how much `column` has advanced if it is constant in `centers` and in `others`, apart from late rows.
+// Returns nothing if the rows at either value are in both.
 [[nodiscard]] std::optional<double> find_majority_shift(SizedCenters centers, SizedCenters others, std::size_t column);
 
 }  // namespace coreset
