@@ -5,7 +5,7 @@ from contextlib import suppress
 import numpy as np
 import pandas as pd
 import pytest
-from fleet import make_rows
+from fleet import Fleet, make_rows
 
 import coreset
 
@@ -111,7 +111,12 @@ def test_append_repeats_a_stored_file_only_with_its_weights(fleet, tmp_path, has
     assert append_files(fleet, tmp_path / "second", [second], weight_column="sales") == 150
 
 
-def test_new_key_after_a_refusal_at_one_site_adds_no_rows_twice_at_the_others(fleet):
+@pytest.mark.parametrize(
+    "failed_sites",
+    [[None], [None, Fleet.A], [None, Fleet.B], [Fleet.A, Fleet.B], [Fleet.B, Fleet.A]],
+    ids=["no retry", "retry fails there", "retry fails elsewhere", "refusal in the retry", "commit in the retry"],
+)
+def test_new_key_after_a_refusal_at_one_site_adds_no_rows_twice_at_the_others(fleet, tmp_path, failed_sites):
     def write_batch(name, row_counts):
         for index, (site, row_count) in enumerate(zip(fleet.SITES, row_counts, strict=True)):
             (directory := fleet.input_root / site / name).mkdir(parents=True)
@@ -126,7 +131,13 @@ def test_new_key_after_a_refusal_at_one_site_adds_no_rows_twice_at_the_others(fl
 
     assert append_batch(write_batch("first", [50, 50, 50])) == [50, 50, 50]
     pattern = write_batch("second", [100, 70, 70])
-    assert append_batch(pattern) == [50, 120, 120]
+    for site in failed_sites:
+        if site:
+            (fleet.input_root / site / "second").rename(tmp_path / "unpublished")
+        row_counts = append_batch(pattern)
+        if site:
+            (tmp_path / "unpublished").rename(fleet.input_root / site / "second")
+    assert row_counts == [50, 120, 120]
     for _ in range(2):
         assert append_batch(pattern, key="remedy") == [150, 120, 120]
     assert append_batch(pattern, key="deliberate") == [250, 190, 190]

@@ -20,6 +20,21 @@ std::uint64_t count_rows(const SiteState& site, std::span<const PartitionNumber>
   return row_count;
 }
 
+// Equal in all retries of an operation.
+const std::string& get_command_digest(const proto::OperationRecord& record) {
+  return record.command_digest().empty() ? record.parameters_digest() : record.command_digest();
+}
+
+// Returns the partitions that the operation has added or repeated at `site`.
+std::vector<PartitionNumber> list_ingested_partitions(const proto::OperationRecord& record, const SiteState& site) {
+  const proto::OperationSite* result = find_operation_site(record, site.name);
+  if (result == nullptr || !site.commands.contains(result->command_id())) return {};
+  const proto::CommandRecord& command = site.commands.at(result->command_id());
+  std::vector<PartitionNumber> numbers(std::from_range, command.added_partitions());
+  numbers.append_range(command.repeated_partitions());
+  return numbers;
+}
+
 }  // namespace
 
 bool has_failed_site(const proto::OperationRecord& record) {
@@ -54,8 +69,7 @@ void OperationHistory::apply_change(std::uint64_t index, const proto::OperationC
 void OperationHistory::apply_command(const SiteState& site, const proto::CommandRecord& command) {
   proto::OperationRecord& record = get_mutable_record(command.operation_id());
   set_committed_command(site, command, get_mutable_site(record, site.name));
-  const std::string& digest = record.command_digest().empty() ? record.parameters_digest() : record.command_digest();
-  first_attempt_indexes_.try_emplace(digest, record.base_index());
+  first_attempt_indexes_.try_emplace(get_command_digest(record), record.base_index());
 }
 
 std::uint64_t OperationHistory::find_first_attempt_index(const proto::OperationRecord& record) const {
@@ -71,25 +85,35 @@ std::set<PartitionNumber> OperationHistory::list_partly_refused_partitions(std::
   std::set<PartitionNumber> numbers;
   const proto::OperationRecord* operation = find_record(operation_id);
   if (operation == nullptr) return numbers;
-  const auto has_refused = [&](const proto::OperationSite& other) {
-    return other.status().error_code() == static_cast<std::uint32_t>(ErrorCode::kConflict) &&
-           find_operation_site(*operation, other.name()) != nullptr;
+  // All attempts at one command.
+  struct Attempts {
+    std::set<PartitionNumber> partitions;
+    std::set<std::string_view> refusing_sites;
   };
+  std::map<std::string_view, Attempts> commands;
   for (const proto::OperationRecord& record : records_ | std::views::values) {
     if (&record == operation || record.parameters().dataset() != operation->parameters().dataset()) continue;
-    const proto::OperationSite* result = find_operation_site(record, site.name);
-    if (result == nullptr || !site.commands.contains(result->command_id())) continue;
-    const proto::CommandRecord& command = site.commands.at(result->command_id());
-    const bool is_refused = std::ranges::any_of(record.sites(), has_refused);
-    for (const auto* partitions : {&command.added_partitions(), &command.repeated_partitions()}) {
-      for (const PartitionNumber number : *partitions) {
-        if (is_refused) {
-          numbers.insert(number);
-        } else {
-          numbers.erase(number);
-        }
+    const std::vector<PartitionNumber> partitions = list_ingested_partitions(record, site);
+    Attempts& own = commands[get_command_digest(record)];
+    own.partitions.insert_range(partitions);
+    const auto is_done = [&](std::string_view name) {
+      const proto::OperationSite* result = find_operation_site(record, name);
+      return result != nullptr && result->status().state() == proto::SiteStatus::STATE_DONE;
+    };
+    for (Attempts& attempts : commands | std::views::values) {
+      const auto is_shared = [&](PartitionNumber number) { return attempts.partitions.contains(number); };
+      if (!attempts.refusing_sites.empty() && (&attempts == &own || std::ranges::any_of(partitions, is_shared)))
+        std::erase_if(attempts.refusing_sites, is_done);
+    }
+    for (const proto::OperationSite& other : record.sites()) {
+      if (other.status().error_code() == static_cast<std::uint32_t>(ErrorCode::kConflict) &&
+          find_operation_site(*operation, other.name()) != nullptr) {
+        own.refusing_sites.insert(other.name());
       }
     }
+  }
+  for (const Attempts& attempts : commands | std::views::values) {
+    if (!attempts.refusing_sites.empty()) numbers.insert_range(attempts.partitions);
   }
   return numbers;
 }

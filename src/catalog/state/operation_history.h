@@ -42,8 +42,9 @@ class OperationHistory {
   // Returns the base_index of the first operation that had the command of `record` and committed at any site, or 0.
   // Unlike the records, it does not expire.
   [[nodiscard]] std::uint64_t find_first_attempt_index(const proto::OperationRecord& record) const;
-  // Returns the partitions of `site` that were last ingested by an operation which another site of `operation_id` has
-  // refused with kConflict. Returns none for an unknown operation.
+  // Returns the partitions of `site` that were ingested by a command which a site of `operation_id` has refused with
+  // kConflict, in any attempt. A refusal holds until that site is done with an operation that has this command or one
+  // of those partitions. Returns none for an unknown operation.
   [[nodiscard]] std::set<PartitionNumber> list_partly_refused_partitions(std::string_view operation_id,
                                                                          const SiteState& site) const;
   // In the order of their starts. Empty only if no operation has ever started.
