@@ -85,10 +85,16 @@ def test_job_waits_for_a_diverged_site_in_a_region_that_it_does_not_read(fleet, 
     assert fleet.finish_job(job)["point_count"] == 200
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the exclusion passes for that of the whole region")
 def test_job_waits_for_a_returned_site_whose_only_neighbor_is_excluded(fleet, tmp_path):
     for site in (fleet.A, fleet.C):
         fleet.ingest_rows(site, make_rows(100))
     lose_ingest(fleet, fleet.B, True, tmp_path)
     job = fleet.client.submit_job(2, excluded_sites=[fleet.A])
     assert wait_for_end_or_blocking_reason(fleet.client, job, f"holder={fleet.B} has diverged") == "pinning"
+
+
+def test_job_that_excludes_a_region_does_not_wait_for_its_returned_site(fleet, tmp_path):
+    for site in (fleet.A, fleet.C):
+        fleet.ingest_rows(site, make_rows(100))
+    lose_ingest(fleet, fleet.B, True, tmp_path)
+    assert fleet.run_job(excluded_regions=["east"])["point_count"] == 100

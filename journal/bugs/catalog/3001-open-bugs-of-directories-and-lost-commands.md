@@ -8,5 +8,4 @@
 | So does a clone's daemon that sees the directory through a bind mount | Another resolved path counts as a move | None; it needs a mount namespace |
 | A purge is confirmed while the volume is not mounted, if the mount point has the directory from which it was copied | Both have one `disk_id`, as a restored backup does | `test_directory_ownership.py` |
 | Likewise if the volume is missing at the first start after an upgrade | The log has no identity by which to recognize its return | None; it needs the earlier release |
-| Excluding a region's last unretired site hides its neighbor's lost return | A job's record has the same `excluded_sites` after `--exclude-region`, which must not wait for that region | `test_lost_commands.py` |
 | Replaced rows stay after `--adopt all` if no object of the lost `--replace` is adopted | Only an object's commit carries removals ([3000](3000-adoption-deleted-the-last-copy.md)) | `test_lost_commands.py` |

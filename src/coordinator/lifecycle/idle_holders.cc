@@ -34,8 +34,9 @@ proto::RelayReply send_probes(const LeaderContext& leader, const RegionConfig& r
 }  // namespace
 
 RegionProbes list_idle_holders(const ClusterConfig& config, const DatasetCatalog& catalog,
-                               const proto::JobSpecification& specification, const proto::VersionList& versions,
+                               const proto::JobRecord& record, const proto::VersionList& versions,
                                std::span<const proto::HolderProbe> probes) {
+  const proto::JobSpecification& specification = record.specification();
   const SiteRegions nodes = locate_nodes(config);
   std::set<std::string_view> sites_with_rows;
   for (const proto::SiteVersion& version : versions.versions()) {
@@ -54,6 +55,9 @@ RegionProbes list_idle_holders(const ClusterConfig& config, const DatasetCatalog
   const auto is_excluded = [&](const std::string& site) {
     return std::ranges::contains(specification.parameters().excluded_sites(), site);
   };
+  const auto is_excluded_by_region = [&](const std::string& site) {
+    return is_excluded(site) && !std::ranges::contains(record.explicitly_excluded_sites(), site);
+  };
   for (const auto& [name, site] : catalog.sites) {
     if (!site.is_retired || is_excluded(name)) continue;
     std::set<std::string> holders(std::from_range, site.holders | std::views::keys);
@@ -62,7 +66,7 @@ RegionProbes list_idle_holders(const ClusterConfig& config, const DatasetCatalog
       if (!nodes.contains(holder)) continue;
       const RegionConfig* region = nodes.at(holder);
       if (!std::ranges::contains(specification.regions(), region->name, &proto::Region::name) &&
-          std::ranges::any_of(region->sites, is_excluded, &NodeConfig::name))
+          std::ranges::any_of(region->sites, is_excluded_by_region, &NodeConfig::name))
         continue;
       proto::HolderProbe& probe = idle[region].emplace_back();
       probe.set_site(name);

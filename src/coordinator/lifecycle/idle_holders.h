@@ -13,11 +13,9 @@ namespace coreset {
 // The keys point into the configuration.
 using RegionProbes = std::map<const RegionConfig*, std::vector<proto::HolderProbe>>;
 
-// `probes` are those of the job's own sites. Leaves out excluded sites, and regions whose unretired sites are all
-// excluded: a job's record does not tell those from an excluded region.
+// `probes` are those of the job's own sites. Leaves out excluded sites and regions.
 [[nodiscard]] RegionProbes list_idle_holders(const ClusterConfig& config, const DatasetCatalog& catalog,
-                                             const proto::JobSpecification& specification,
-                                             const proto::VersionList& versions,
+                                             const proto::JobRecord& record, const proto::VersionList& versions,
                                              std::span<const proto::HolderProbe> probes);
 
 // Returns the watermarks of those that answer within a few seconds. The job must not wait for a region that it does not

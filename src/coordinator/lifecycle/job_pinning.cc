@@ -387,7 +387,7 @@ void pin_job(const LeaderContext& leader, ActiveJob& job, const proto::JobRecord
       const auto state = leader.catalog.read_state();
       const DatasetCatalog& catalog = state->get_dataset(parameters.dataset());
       probes = list_holder_probes(leader.config, catalog, versions);
-      idle_holders = list_idle_holders(leader.config, catalog, record.specification(), versions, probes);
+      idle_holders = list_idle_holders(leader.config, catalog, record, versions, probes);
     }
     if (check_watermarks(leader, job, record, job.get_runner()->pin_versions(versions, probes), idle_holders)) break;
   }

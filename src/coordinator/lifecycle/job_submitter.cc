@@ -87,6 +87,8 @@ proto::JobRecord JobSubmitter::submit_job(proto::JobParameters parameters, const
   const std::vector<std::string> outside_sites =
       list_sites_outside_regions(leader_.config, leader_.catalog.read_state()->get_dataset(parameters.dataset()),
                                  regions.included, regions.excluded);
+  proto::JobRecord record;
+  *record.mutable_explicitly_excluded_sites() = parameters.excluded_sites();
   parameters.mutable_excluded_sites()->Add(outside_sites.begin(), outside_sites.end());
   // The checksum that commit bbe29959 has stored covers the regions' sites instead of their names.
   if (const std::uint64_t site_checksum = compute_request_checksum(parameters, initial_centers, {}, series);
@@ -114,7 +116,6 @@ proto::JobRecord JobSubmitter::submit_job(proto::JobParameters parameters, const
   } else if (head) {
     parameters.set_source_job_id(head->specification().job_id());
   }
-  proto::JobRecord record;
   record.set_series(series);
   record.set_request_checksum(checksum);
   *record.mutable_specification() =
