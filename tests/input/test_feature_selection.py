@@ -93,6 +93,8 @@ def test_label_of_the_first_row_or_of_consecutive_rows_marks_no_sums(tmp_path, n
         assert count_labeled_rows(labels, 0, tmp_path / name) == len(labels)
     for labels in (["All", "All"], ["Web", "All", "All", "All"]):
         assert count_labeled_rows(labels, 0, tmp_path / name) == len(labels)
+    for labels in (["BP", "BP", "Esso", "Total", "Total", "Total"], ["BP", "Esso", "Total", "Total", "Total"]):
+        assert count_labeled_rows(labels, 0, tmp_path / name) == len(labels)
 
 
 @pytest.mark.parametrize("name", ["rows.csv", "rows.parquet"])
@@ -105,8 +107,17 @@ def test_label_of_the_first_row_or_of_consecutive_rows_marks_no_sums(tmp_path, n
         (["Total"], 1),
         (["a", "Total", "b", "Total", "Total"], 0),
         (["Total", "a", "b", "Total"], 0),
+        (["a", "b", "c", "Total", "Total", "Total"], 0),
     ],
-    ids=["later column", "two tables", "missing label", "only row", "subtotal above total", "first and last"],
+    ids=[
+        "later column",
+        "two tables",
+        "missing label",
+        "only row",
+        "subtotal above total",
+        "first and last",
+        "three rows",
+    ],
 )
 def test_last_row_that_is_marked_as_sums_is_refused(tmp_path, name, labels, column_index):
     with pytest.raises(coreset.InvalidArgumentError, match="may hold sums"):

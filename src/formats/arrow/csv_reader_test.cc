@@ -108,6 +108,10 @@ TEST_F(CsvReaderTest, UnquotedThousandsCommasAreRefusedAndNeverSkipped) {
 }
 
 TEST_F(CsvReaderTest, NumbersThatOnlyTheFirstLineQuotesAreNames) {
+  const std::string unordered = "\"0.5\",\"7.25\",\"3\"\n1.5,2,4\n";
+  EXPECT_THAT(get_refusal(unordered), HasSubstr("could be column names or data"));
+  EXPECT_THAT(read_text(unordered, {.has_header = true}).values, ElementsAre(1.5, 2, 4));
+  EXPECT_THAT(read_text("\"5\",\"7\",\"3\"\n1.5,2,4\n").values, ElementsAre(1.5, 2, 4));
   EXPECT_THAT(read_text("\"700.5\",\"400\"\n1.5,2\n").values, ElementsAre(1.5, 2));
   EXPECT_THAT(read_text("\"\",\"7\",\"4\"\n\"1\",1.5,2\n").values, ElementsAre(1.5, 2));
   EXPECT_THAT(read_text("\"7\",\"4\"\n\"1.5\",\"2\"\n").values, ElementsAre(7, 4, 1.5, 2));

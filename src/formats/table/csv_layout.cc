@@ -105,6 +105,15 @@ std::optional<bool> detect_header(const std::vector<Row>& rows, const ReaderOpti
   return std::nullopt;
 }
 
+// Returns nothing if the quoted first row may be data. Names with fractions, such as wavelengths, are in order.
+std::optional<bool> detect_quoted_header(const std::vector<Row>& rows, const ReaderOptions& options) {
+  Row numbers(std::from_range, rows.front() | std::views::filter(is_number));
+  if (std::ranges::none_of(numbers, is_fractional) || is_ascending(numbers)) return true;
+  std::ranges::reverse(numbers);
+  if (is_ascending(numbers) || detect_header(rows, options).value_or(false)) return true;
+  return std::nullopt;
+}
+
 ColumnDescription describe_column(std::span<const Row> rows, std::size_t index, bool has_header) {
   ColumnDescription column{.name = fmt::format("f{}", index), .kind = ColumnKind::kNumber};
   if (has_header) {
@@ -205,8 +214,8 @@ bool is_formatted_number(std::string_view field) {
 
 CsvLayout infer_csv_layout(const std::vector<Row>& rows, bool has_quoted_names, const ReaderOptions& options,
                            const std::filesystem::path& path) {
-  const std::optional<bool> has_header =
-      options.has_header.or_else([&] { return has_quoted_names ? true : detect_header(rows, options); });
+  const std::optional<bool> has_header = options.has_header.or_else(
+      [&] { return has_quoted_names ? detect_quoted_header(rows, options) : detect_header(rows, options); });
   if (!has_header) {
     throw Error(ErrorCode::kInvalidArgument,
                 "cannot read {}: line 1, which starts with {}, could be column names or data; pass --header or "

@@ -36,7 +36,7 @@ struct CsvLayout {
 };
 
 // `rows` holds the trimmed fields of the first rows: at least one row, all of equal length. Throws kInvalidArgument if
-// the first row could be either a header or data. `has_quoted_names` shows that it is a header.
+// the first row could be either a header or data. `has_quoted_names` is set if only that row quotes its numbers.
 CsvLayout infer_csv_layout(const std::vector<std::vector<std::string_view>>& rows, bool has_quoted_names,
                            const ReaderOptions& options, const std::filesystem::path& path);
 

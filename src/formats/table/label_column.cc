@@ -34,6 +34,7 @@ void LabelColumn::add_label(std::string_view label) {
   const bool is_first_category = run_length_ == row_count_ - 1 && !is_total_label(last_label_, /*is_row_name=*/false);
   if ((is_first_category || run_length_ > 1) && is_total_label(last_label_, is_row_name_))
     categories_.insert(last_label_);
+  has_earlier_run_ |= run_length_ > 1;
   last_label_ = label;
   run_length_ = 1;
 }
@@ -42,9 +43,12 @@ std::string LabelColumn::describe_total_row() const {
   constexpr std::uint64_t kMinTermCount = 3;
   if (needs_labels_ && last_label_.empty() && missing_count_ == 1 && row_count_ > kMinTermCount)
     return "is the only one without a value in the first column";
-  // A subtotal may be directly above the total, but a longer run is a category.
+  // A subtotal may be directly above the total. A longer run is a category, unless it follows as many rows with names
+  // of their own, and its label can only mean sums.
   constexpr std::uint64_t kMaxTotalRowCount = 2;
-  if (run_length_ > kMaxTotalRowCount || (row_count_ > 1 && run_length_ == row_count_)) return "";
+  const bool may_be_category =
+      has_earlier_run_ || 2 * run_length_ > row_count_ || !is_total_label(last_label_, /*is_row_name=*/false);
+  if ((run_length_ > kMaxTotalRowCount && may_be_category) || (row_count_ > 1 && run_length_ == row_count_)) return "";
   // A single row may be the last part of a table.
   const bool is_total = row_count_ == 1
                             ? is_total_label(last_label_, /*is_row_name=*/false)

@@ -29,6 +29,8 @@ class LabelColumn {
   std::string last_label_;
   // Counts the consecutive last rows that have last_label_.
   std::uint64_t run_length_ = 0;
+  // Whether two consecutive rows before those have one label.
+  bool has_earlier_run_ = false;
   // The labels of sums that earlier rows have shown to be data.
   std::set<std::string> categories_;
 };
