@@ -211,6 +211,23 @@ class FieldComparator {
     return first + 1 < lower.size() || !has_no_gap(lower, upper, first);
   }
 
+  // Whether the two could be a month and a day, of which `lower` is just after the end of a year and `upper` just
+  // before it. The names then lack most months in between.
+  [[nodiscard]] bool may_cross_year_end(const Fields& lower, const Fields& upper) const {
+    if (std::ranges::count_if(lower, &NameField::is_number) != 2 ||
+        find_first_difference(lower, upper) + 1 >= lower.size()) {
+      return false;
+    }
+    for (std::size_t index = 0; index < std::min(lower.size(), upper.size()); ++index) {
+      const std::vector<double>& months = values_[index];
+      if (lower[index].is_number() && upper[index].is_number() && months.front() == 1 && months.back() == kMaxMonth &&
+          2 * std::ssize(months) <= kMaxMonth && !has_no_gap(lower, upper, index)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
  private:
   void add_values(const Fields& fields) {
     values_.resize(std::max(values_.size(), fields.size()));
@@ -326,7 +343,12 @@ std::optional<std::string_view> find_undecided_name(Names names, std::string_vie
     std::erase_if(lower, [&](std::size_t index) { return !comparator.may_wrap_around(fields[index], upper_limit); });
     if (!is_first || !has_ingest_order || lower.empty()) continue;
     const std::size_t newest = std::ranges::max(lower, {}, get_index);
-    if (get_index(newest) > get_index(std::ranges::max(upper, {}, get_index))) return names[newest];
+    const std::strong_ordering order = get_index(newest) <=> get_index(std::ranges::max(upper, {}, get_index));
+    if (std::is_gt(order)) return names[newest];
+    // The names of one command have no order of ingest.
+    const Fields& highest = fields[std::ranges::max(upper, is_partition_before, get_name)];
+    const Fields& lowest = fields[std::ranges::min(lower, is_partition_before, get_name)];
+    if (std::is_eq(order) && comparator.may_cross_year_end(lowest, highest)) return names[newest];
   }
   return std::nullopt;
 }

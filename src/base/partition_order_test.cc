@@ -176,6 +176,28 @@ TEST(PartitionOrderTest, AcceptedBoundKeepsTheNewestNameWithoutAYear) {
   }
 }
 
+TEST(PartitionOrderTest, BoundOnDaysWithoutAYearThatOneCommandAddedIsRefusedOnlyAcrossTheEndOfAYear) {
+  for (const std::string_view format : {"{:%m-%d}", "{:%m%d}", "day_{:%m_%d}"}) {
+    for (const int day_count : {2, 3, 45}) {
+      for (int start = 0; start < 365; ++start) {
+        std::vector<std::string> texts;
+        for (int index = start; index < start + day_count; ++index) {
+          const auto day = std::chrono::sys_days(std::chrono::year(2029) / 1 / 1) + std::chrono::days(index);
+          texts.push_back(std::vformat(format, std::make_format_args(day)));
+        }
+        const std::vector<std::string_view> names(std::from_range, texts);
+        const std::string_view bound = names[(day_count - 1) / 2];
+        const auto check_bound = [&] { check_range_is_unambiguous(names, bound, "", [](auto) { return 1; }); };
+        if (start + day_count <= 365) {
+          EXPECT_NO_THROW(check_bound()) << bound;
+        } else if (!is_partition_in_range(names.back(), bound, "")) {
+          EXPECT_THROW(check_bound(), Error) << bound;
+        }
+      }
+    }
+  }
+}
+
 TEST(PartitionOrderTest, BackfillRefusesNoBoundOnCountersOrDatesThatStartWithAYear) {
   for (const std::vector<std::string_view>& names : {std::vector<std::string_view>{"6", "7", "5"},
                                                      {"2030-01-01", "2030-01-02", "2029-12-24"},

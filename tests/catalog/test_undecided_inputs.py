@@ -25,8 +25,14 @@ def test_drop_before_keeps_a_later_date_with_a_trailing_year(fleet, names):
     assert names[1] in fleet.list_partition_names()[0]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="names of one command have no order of ingest")
-@pytest.mark.parametrize("names", [("12-31", "01-01"), ("31-03-30", "30-04-30")], ids=["no-year", "month-ends"])
+LEADING_YEAR = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the days could be the years 2031 and 2030")
+
+
+@pytest.mark.parametrize(
+    "names",
+    [("12-31", "01-01"), ("31-12", "01-01"), pytest.param(("31-03-30", "30-04-30"), marks=LEADING_YEAR)],
+    ids=str,
+)
 def test_drop_before_keeps_the_later_of_two_days_that_one_command_added(fleet, tmp_path, names):
     for seed, name in enumerate(names):
         write_table(tmp_path / f"table/dt={name}/part-0.parquet", embedding=make_rows(3, seed).tolist())
