@@ -45,17 +45,13 @@ RefineOutcome choose_centers(const proto::CenterSolution& solution, const Initia
   if (!solution.is_warm()) return finish_cold_solve(refine_solution(solution, byte_limit));
   if (initial.is_final) return refine_solution(solution, byte_limit);
 
-  RefineOutcome warm;
-  proto::CenterSolution cold_solution;
+  RefineOutcome warm = refine_solution(solution, get_warm_byte_limit(k, options.dimension));
+  const proto::CenterSolution cold_solution = steps.solve_cold();
+  RefineOutcome cold;
   steps.run_both([&](std::size_t task) {
-    if (task == 0) {
-      warm = refine_solution(solution, get_warm_byte_limit(k, options.dimension));
-      if (warm.clusters.is_stable) steps.propose_clusters(warm.clusters);
-    } else {
-      cold_solution = steps.solve_cold();
-    }
+    if (task == 0) cold = refine_solution(cold_solution, byte_limit - std::min(byte_limit, link_bytes));
+    if (task == 1 && warm.clusters.is_stable) steps.propose_outcome(warm);
   });
-  RefineOutcome cold = refine_solution(cold_solution, byte_limit - std::min(byte_limit, link_bytes));
   const CostComparison comparison = compare_costs(warm.clusters, cold.clusters);
   return finish_cold_solve(std::move(comparison.is_rival_better() ? cold : warm));
 }

@@ -26,12 +26,12 @@ struct RefineOutcome {
 struct ChoiceSteps {
   // Returns every region's reply to refinement.get_update(). `round` counts the rounds of all solutions.
   std::function<std::vector<proto::RegionMoments>(const CenterRefinement& refinement, std::uint32_t round)> run_round;
-  // Returns the encoded result of solve_coreset().
+  // Returns the encoded result of solve_coreset(), which may have been started earlier.
   std::function<proto::CenterSolution()> solve_cold;
   // Calls task(0) and task(1), which may overlap, and may wait for rows.
   std::function<void(const std::function<void(std::size_t)>& task)> run_both;
-  // Receives the refined warm solution, which usually wins, while solve_cold() is still running.
-  std::function<void(const RefinedCenters&)> propose_clusters = [](const RefinedCenters&) {};
+  // Receives the refined warm solution, which usually wins, while the relays refine the cold one.
+  std::function<void(const RefineOutcome&)> propose_outcome = [](const RefineOutcome&) {};
 };
 
 // Refines `solution`, which is the encoded result of start_warm() for `initial` or else a cold one, and returns the

@@ -2,13 +2,14 @@
 
 #include <algorithm>
 #include <functional>
+#include <ranges>
 #include <utility>
 
 #include "algorithm/clusters/center_arithmetic.h"
 #include "algorithm/refinement/refinement_messages.h"
-#include "algorithm/solver/solver.h"
 #include "base/error.h"
 #include "base/matrix_operations.h"
+#include "kernels/nearest/nearest_center.h"
 
 namespace coreset {
 namespace {
@@ -35,6 +36,8 @@ constexpr double kMaxDecayingGain = 2e-3;
 constexpr double kStepFactor = 1.7;
 // Each step also repeats this fraction of the last one. Weak structure then emerges in half as many rounds.
 constexpr double kMomentum = 0.6;
+// Of a squared difference. Rounding it to float32 then takes a negligible part of the tolerance.
+constexpr double kMinRelativeTolerance = 0x1p-40;
 
 // The means' errors are relative to the cost at the partition centers, which after a large move is far above the
 // result's.
@@ -46,6 +49,16 @@ Matrix subtract_centers(Float64MatrixView values, Float64MatrixView origins) {
   Matrix changes(values.row_count, values.dimension);
   std::ranges::transform(values.get_values(), origins.get_values(), changes.get_mutable_view().data, std::minus());
   return changes;
+}
+
+// Gives each of `centers` the nearest shared center as its origin, unless a float32 difference from it is too coarse.
+void select_origins(Float64MatrixView centers, MatrixView shared_centers, std::span<const float> tolerances,
+                    proto::CenterUpdate& update) {
+  const Assignment nearest = find_nearest_centers(convert_matrix<float>(centers), CenterSet(shared_centers));
+  for (const auto [cost, tolerance] : std::views::zip(nearest.costs, tolerances)) {
+    if (!(cost * kMinRelativeTolerance < tolerance)) return;
+  }
+  update.mutable_origin_indexes()->Assign(nearest.labels.begin(), nearest.labels.end());
 }
 
 }  // namespace
@@ -80,14 +93,15 @@ CenterRefinement::CenterRefinement(const proto::CenterSolution& solution, const 
   const std::size_t k = centers.get_row_count();
   update_.set_center_count(k);
   update_.set_is_first(true);
-  update_.set_starts_from_shared_centers(has_initial_centers(solution) && options.shared_centers.row_count > 0);
   update_.set_mean_distortion(get_mean_distortion());
   update_.set_needs_exact_labels(mobility != Mobility::kAll);
   update_.set_needs_noise(mobility == Mobility::kSignificant);
-  partition_centers_ = update_.starts_from_shared_centers()
-                           ? resize_centers(convert_matrix<double>(options.shared_centers), k)
-                           : Float64Matrix(k, options.dimension, 0);
   const std::vector<float> tolerances = compute_tolerances(solution.weights(), solution.costs(), kCenterDistortion);
+  if (options.shared_centers.row_count > 0) {
+    if (!has_initial_centers(solution)) select_origins(centers, options.shared_centers, tolerances, update_);
+    update_.set_starts_from_shared_centers(has_initial_centers(solution) || !update_.origin_indexes().empty());
+  }
+  partition_centers_ = make_first_origins(update_, options.shared_centers, options.dimension);
   add_differences(subtract_centers(centers, partition_centers_), tolerances, kFirstCenterBitCount);
   if (!is_float32(centers))
     add_differences(subtract_centers(centers, partition_centers_), tolerances, kDifferenceBitCount);
@@ -159,6 +173,7 @@ void CenterRefinement::prepare_update(const Float64Moments& moments, const Cente
   const double max_distortion = kRelativeDistortion * moves.gain / (moves.cost + moves.gain);
   update_.clear_differences();
   update_.clear_is_first();
+  update_.clear_origin_indexes();
   update_.set_needs_exact_labels(centers_.compute_free_share() <= kMaxSelectiveShare);
   update_.set_mean_distortion(std::min(get_mean_distortion(), max_distortion));
   add_differences(steps,

@@ -7,6 +7,9 @@
 #include "algorithm/clusters/cluster_moments.h"
 #include "algorithm/clusters/compact_totals.h"
 #include "algorithm/clusters/validation.h"
+#include "algorithm/solver/solver.h"
+#include "base/error.h"
+#include "base/matrix_operations.h"
 #include "base/parallel.h"
 #include "codec/difference_codec.h"
 #include "kernels/distance.h"
@@ -18,7 +21,8 @@ namespace {
 // centers kMaxRefinementRoundCount.
 constexpr std::uint64_t kBytesPerValue = 8;
 constexpr std::uint64_t kMinByteLimit = 2 << 20;
-// A cluster's index in the reply and among the restarted ones, and the other fields of a round's two messages.
+// A cluster's index in the reply and among the origins or the restarted ones, and the other fields of a round's two
+// messages.
 constexpr std::uint64_t kClusterSizeBytes = 3 + 3;
 constexpr std::uint64_t kRoundOverheadBytes = 192 + sizeof(ValidatedCost) + 4;
 // Weights, costs and variances. The total weights, with a quarter of their bytes, are not among them.
@@ -80,6 +84,18 @@ std::vector<float> compute_tolerances(std::span<const double> weights, std::span
     tolerances[cluster] = compute_tolerance(weight, costs[cluster], mean_cost, distortion);
   }
   return tolerances;
+}
+
+Float64Matrix make_first_origins(const proto::CenterUpdate& update, MatrixView shared_centers, std::size_t dimension) {
+  const std::size_t center_count = update.center_count();
+  if (!update.starts_from_shared_centers()) return {center_count, dimension, 0};
+  check_argument(shared_centers.row_count > 0, "cannot refine from shared centers: the job has none");
+  if (update.origin_indexes().empty()) return resize_centers(convert_matrix<double>(shared_centers), center_count);
+  const std::vector<std::size_t> indexes(std::from_range, update.origin_indexes());
+  check_argument(indexes.size() == center_count && std::ranges::max(indexes) < shared_centers.row_count,
+                 "cannot refine from origin_count={} with max_index={}, expected center_count={} indexes below {}",
+                 indexes.size(), std::ranges::max(indexes), center_count, shared_centers.row_count);
+  return convert_matrix<double>(gather_rows<float>(shared_centers, indexes).get_view());
 }
 
 std::string encode_changes(MatrixView changes, std::span<const float> tolerances, int max_bit_count) {

@@ -45,6 +45,10 @@ float compute_tolerance(double weight, double cost, double mean_cost, double dis
 std::vector<float> compute_tolerances(std::span<const double> weights, std::span<const double> costs,
                                       double distortion);
 
+// Returns the centers to which the first `update` of a solution adds its differences. Throws kInvalidArgument if it
+// names a center that `shared_centers` lacks.
+Float64Matrix make_first_origins(const proto::CenterUpdate& update, MatrixView shared_centers, std::size_t dimension);
+
 // `tolerances` and `max_bit_count` are as for encode_differences().
 std::string encode_changes(MatrixView changes, std::span<const float> tolerances, int max_bit_count);
 

@@ -4,9 +4,7 @@
 
 #include "algorithm/refinement/refinement_messages.h"
 #include "algorithm/refinement/shared_centers.h"
-#include "algorithm/solver/solver.h"
 #include "base/error.h"
-#include "base/matrix_operations.h"
 
 namespace coreset {
 
@@ -41,9 +39,7 @@ Float64Matrix RegionRefinement::make_origins(const proto::CenterUpdate& update) 
   const std::size_t center_count = update.center_count();
   check_argument(center_count >= 1 && center_count <= k_, "cannot refine center_count={}, expected 1 to {}",
                  center_count, k_);
-  if (!update.starts_from_shared_centers()) return {center_count, reservoir_.points.get_dimension(), 0};
-  check_argument(shared_centers_.row_count > 0, "cannot refine from shared centers: the job has none");
-  return resize_centers(convert_matrix<double>(shared_centers_), center_count);
+  return make_first_origins(update, shared_centers_, reservoir_.points.get_dimension());
 }
 
 void RegionRefinement::run_round(const proto::CenterUpdate& update, State& state) const {

@@ -8,7 +8,6 @@
 #include "algorithm/clusters/cluster_moments.h"
 #include "algorithm/coreset/inherited_moments.h"
 #include "base/matrix_operations.h"
-#include "base/task_context.h"
 
 namespace coreset {
 namespace {
@@ -20,31 +19,23 @@ constexpr double kMaxExcessShift = 1.0 / 4;
 // From this many centers on, a search takes several times as long as decoding a row.
 constexpr std::size_t kMinSearchCenterCount = 8192;
 
+const RefinedCenters& get_first_target(const RefineOutcome& refined) {
+  return refined.first_round ? *refined.first_round : refined.clusters;
+}
+
 }  // namespace
 
 CalibrateStep::CalibrateStep(JobOperation& operation, const CoresetTransfer& transfer, const SourceJob* plan_source)
-    : operation_(operation), transfer_(transfer) {
-  start_task(update_, [this, plan_source] -> std::optional<LabeledCoreset> {
-    if (!earlier_.emplace(plan_source).get_centers()) return std::nullopt;
-    return update_earlier_coreset(operation_.dependencies.runtime, transfer_, *earlier_, plan_source->coreset_blobs);
-  });
-}
+    : operation_(operation), transfer_(transfer), update_task_(operation, [this, plan_source] {
+        if (!earlier_.emplace(plan_source).get_centers()) return;
+        updated_coreset_ =
+            update_earlier_coreset(operation_.dependencies.runtime, transfer_, *earlier_, plan_source->coreset_blobs);
+      }) {}
 
+// Each labeling may be waiting for the other two tasks.
 CalibrateStep::~CalibrateStep() {
-  update_.stop_source.request_stop();
-  if (search_) search_->stop_source.request_stop();
-  for (Task& labeling : labelings_) labeling.stop_source.request_stop();
-  for (const Task& labeling : labelings_) labeling.future.wait();
-  if (search_) search_->future.wait();
-  update_.future.wait();
-}
-
-void CalibrateStep::start_task(Task& task, std::function<std::optional<LabeledCoreset>()> body) {
-  task.future = operation_.dependencies.runtime.start_task([this, &task, body = std::move(body)] mutable {
-    const std::stop_callback callback(operation_.get_stop_token(), [&] { task.stop_source.request_stop(); });
-    const TaskScope scope({.stop_token = task.stop_source.get_token()});
-    task.coreset = std::exchange(body, nullptr)();
-  });
+  update_task_.request_stop();
+  if (search_task_) search_task_->request_stop();
 }
 
 bool CalibrateStep::can_keep_clusters(const SampleMoments& moments, Float64MatrixView centers,
@@ -60,10 +51,10 @@ bool CalibrateStep::can_keep_clusters(const SampleMoments& moments, Float64Matri
 }
 
 LabeledCoreset CalibrateStep::label_all_rows(std::shared_ptr<const Float64Matrix> centers) const {
-  if (search_) search_->future.get();
-  if (update_.coreset) {
+  if (search_task_) search_task_->wait_until_done();
+  if (updated_coreset_) {
     const double max_share = kMaxDriftShare * transfer_.get_request().plan.epsilon / 2;
-    centers = std::make_shared<Float64Matrix>(keep_near_centers(update_.coreset->moments, *centers, max_share));
+    centers = std::make_shared<Float64Matrix>(keep_near_centers(updated_coreset_->moments, *centers, max_share));
   }
   const bool has_candidates = candidates_ && candidates_->centers.get_row_count() == centers->get_row_count();
   return label_coreset(operation_.dependencies.runtime, transfer_, earlier_.value(), std::move(centers),
@@ -73,45 +64,45 @@ LabeledCoreset CalibrateStep::label_all_rows(std::shared_ptr<const Float64Matrix
 void CalibrateStep::start_search(Float64MatrixView centers) {
   if (centers.row_count < kMinSearchCenterCount) return;
   operation_.progress.start_step("calibrate");
-  start_task(search_.emplace(),
-             [this, rounded = convert_matrix<float>(centers)] mutable -> std::optional<LabeledCoreset> {
-               candidates_ = find_candidates(operation_.dependencies.runtime, transfer_, std::move(rounded));
-               return std::nullopt;
-             });
+  search_task_.emplace(operation_, [this, rounded = convert_matrix<float>(centers)] mutable {
+    candidates_ = find_candidates(operation_.dependencies.runtime, transfer_, std::move(rounded));
+  });
+}
+
+void CalibrateStep::start_labeling(const RefineOutcome& refined) {
+  start_labeling(get_first_target(refined).partition_centers);
 }
 
 void CalibrateStep::start_labeling(Float64MatrixView partition_centers) {
   if (centers_) {
     if (std::ranges::equal(centers_->get_view().get_values(), partition_centers.get_values())) return;
-    labelings_.back().stop_source.request_stop();
+    labelings_.back().task.value().request_stop();
   }
   operation_.progress.start_step("calibrate");
   centers_ = std::make_shared<Float64Matrix>(partition_centers);
-  start_task(labelings_.emplace_back(), [this, centers = centers_] -> std::optional<LabeledCoreset> {
-    update_.future.get();
-    if (update_.coreset) {
-      LabeledCoreset coreset =
-          add_priority_parts(operation_.dependencies.runtime, transfer_, earlier_.value(), *update_.coreset, *centers);
-      if (can_keep_clusters(coreset.moments, *centers, {}, {})) return coreset;
+  Labeling& labeling = labelings_.emplace_back();
+  labeling.task.emplace(operation_, [this, &labeling, centers = centers_] {
+    update_task_.wait_until_done();
+    if (updated_coreset_) {
+      labeling.coreset =
+          add_priority_parts(operation_.dependencies.runtime, transfer_, earlier_.value(), *updated_coreset_, *centers);
+      if (can_keep_clusters(labeling.coreset->moments, *centers, {}, {})) return;
+      labeling.coreset.reset();
     }
-    return label_all_rows(centers);
+    labeling.coreset = label_all_rows(centers);
   });
 }
 
 LabeledCoreset CalibrateStep::finish_labeling(const RefinedCenters& target) {
   start_labeling(target.partition_centers);
-  std::optional<LabeledCoreset> coreset;
-  operation_.run_task([&] {
-    labelings_.back().future.get();
-    coreset = std::exchange(labelings_.back().coreset, std::nullopt);
-    if (!coreset.value().has_earlier_centers ||
-        can_keep_clusters(coreset->moments, *centers_, target.weights, target.costs))
-      return;
-    coreset.reset();
-    coreset = label_all_rows(centers_);
-  });
-  operation_.progress.finish_step("calibrate");
-  return std::move(coreset).value();
+  const std::shared_ptr<const Float64Matrix> centers = std::exchange(centers_, nullptr);
+  labelings_.back().task.value().wait_until_done();
+  std::optional<LabeledCoreset> coreset = std::exchange(labelings_.back().coreset, std::nullopt);
+  if (!coreset.value().has_earlier_centers ||
+      can_keep_clusters(coreset->moments, *centers, target.weights, target.costs))
+    return std::move(*coreset);
+  coreset.reset();
+  return label_all_rows(centers);
 }
 
 bool CalibrateStep::are_shifts_small(const LabeledCoreset& coreset, const RefinedCenters& target) const {
@@ -123,15 +114,25 @@ bool CalibrateStep::are_shifts_small(const LabeledCoreset& coreset, const Refine
   return shift <= max_shift;
 }
 
-LabeledCoreset CalibrateStep::repeat_labeling(Float64MatrixView partition_centers) {
-  operation_.progress.start_step("calibrate");
-  std::optional<LabeledCoreset> coreset;
-  operation_.run_task([&] {
+CalibratedCoreset CalibrateStep::calibrate_coreset(const RefineOutcome& refined, double total_weight,
+                                                   bool is_complete) {
+  const RefinedCenters& clusters = refined.clusters;
+  const RefinedCenters* target = &get_first_target(refined);
+  std::optional<LabeledCoreset> coreset = finish_labeling(*target);
+  // Earlier centers stand for the last round's only if both give about the same rows to each cluster.
+  if (!is_complete &&
+      !std::ranges::equal(coreset->moments.get_centers().get_view().get_values(),
+                          clusters.partition_centers.get_view().get_values()) &&
+      !are_shifts_small(*coreset, *target)) {
+    target = &clusters;
+    coreset.reset();
     coreset = label_coreset(operation_.dependencies.runtime, transfer_, earlier_.value(),
-                            std::make_shared<Float64Matrix>(partition_centers), /*candidates=*/nullptr);
-  });
+                            std::make_shared<Float64Matrix>(target->partition_centers), /*candidates=*/nullptr);
+  }
+  Calibration factors = is_complete ? coreset->moments.normalize_weights(total_weight)
+                                    : coreset->moments.calibrate_clusters(*target, total_weight);
   operation_.progress.finish_step("calibrate");
-  return std::move(coreset).value();
+  return {std::move(*coreset), std::move(factors)};
 }
 
 }  // namespace coreset

@@ -1,11 +1,10 @@
 #include "coordinator/steps/refine_step.h"
 
 #include "base/message.h"
-#include "coordinator/steps/solve_step.h"
 
 namespace coreset {
 
-RefineOutcome run_refine_step(JobOperation& operation, const RegionClients& regions, CoresetSampler& sampler,
+RefineOutcome run_refine_step(JobOperation& operation, const RegionClients& regions,
                               const proto::CenterSolution& solution, const RefineRequest& request) {
   const proto::JobSetup& job = request.job;
   ChoiceSteps steps;
@@ -23,8 +22,8 @@ RefineOutcome run_refine_step(JobOperation& operation, const RegionClients& regi
     }
     return replies;
   };
-  steps.solve_cold = [&] { return solve_cold(operation, job, sampler, request.is_complete); };
-  steps.propose_clusters = request.propose_clusters;
+  steps.solve_cold = [&] { return request.cold_solver.value().wait_for_solution(); };
+  steps.propose_outcome = request.propose_outcome;
   steps.run_both = [&](const std::function<void(std::size_t)>& task) {
     run_concurrently(operation.dependencies.runtime, 2, 2,
                      [&](std::size_t index) { operation.run_task([&] { task(index); }); });

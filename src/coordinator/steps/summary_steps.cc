@@ -142,21 +142,34 @@ std::expected<proto::JobResult, std::string> summarize_reservoirs(JobOperation& 
                           find_exact_fit(job, inputs.reservoir_steps.get_measured(), reservoirs, clusters, *transfer),
                           *transfer, transfer->get_delivered_error().noise_cost / reservoirs.total_weight);
   };
-  std::optional<FinishedCenters> finished;  // Of the refined warm solution, until another one or another coreset wins.
+  const double total_weight = reservoirs.total_weight;
+  // Of the refined warm solution, until another one or another coreset wins.
+  std::optional<FinishedCenters> finished;
+  std::optional<CalibratedCoreset> calibrated;
   RefineOutcome refined;
+  std::optional<ColdSolver> cold_solver;
   operation.run_task([&] {
-    const proto::CenterSolution solution = run_solve_step(operation, job, *transfer, initial_centers, is_complete);
+    if (!initial_centers.is_final) cold_solver.emplace(operation, job, *transfer, is_complete);
+    const proto::CenterSolution solution = run_solve_step(operation, job, *transfer, initial_centers, cold_solver);
     inputs.decoded_parts.clear_searches();
-    refined = run_refine_step(operation, regions, *transfer, solution,
-                              {job, initial_centers, inputs.reservoir_steps.share_solution(solution), is_complete,
+    refined = run_refine_step(operation, regions, solution,
+                              {job, initial_centers, inputs.reservoir_steps.share_solution(solution), cold_solver,
                                [&](Float64MatrixView centers) {
                                  solution.is_warm() ? calibration->start_labeling(centers)
                                                     : calibration->start_search(centers);
                                },
-                               [&](const RefinedCenters& clusters) { finished = finish_clusters(clusters); }});
+                               [&](const RefineOutcome& warm) {
+                                 finished = finish_clusters(warm.clusters);
+                                 calibrated = calibration->calibrate_coreset(warm, total_weight, is_complete);
+                               }});
+    if (cold_solver) cold_solver->wait_for_checkpoint();
   });
+  cold_solver.reset();
   const RefinedCenters& clusters = refined.clusters;
-  if (!refined.statistics.is_warm_start_kept()) finished.reset();
+  if (!refined.statistics.is_warm_start_kept()) {
+    finished.reset();
+    calibrated.reset();
+  }
 
   proto::JobResult result;
   *result.mutable_solver() = refined.statistics;
@@ -164,6 +177,7 @@ std::expected<proto::JobResult, std::string> summarize_reservoirs(JobOperation& 
   const auto discard_coreset = [&] {
     transfer->wait_for_parts();
     finished.reset();
+    calibrated.reset();
     calibration.reset();
     transfer.reset();
     inputs.decoded_parts.clear_parts();
@@ -198,9 +212,7 @@ std::expected<proto::JobResult, std::string> summarize_reservoirs(JobOperation& 
   }
   *result.mutable_accuracy() = accuracy;
 
-  const RefinedCenters* target = refined.first_round ? &*refined.first_round : &clusters;
-  calibration->start_labeling(target->partition_centers);
-  const double total_weight = reservoirs.total_weight;
+  if (!calibrated) calibration->start_labeling(refined);
   if (inputs.sources.warm_start != nullptr) operation.progress.start_step("finish");
   if (!finished) operation.run_task([&] { finished = finish_clusters(clusters); });
   if (inputs.sources.warm_start != nullptr) operation.progress.finish_step("finish");
@@ -209,22 +221,14 @@ std::expected<proto::JobResult, std::string> summarize_reservoirs(JobOperation& 
   // The transfer and the calibration continue meanwhile.
   if (inputs.sources.warm_start == nullptr && !is_complete)
     operation.run_task([&] { inputs.reservoir_steps.share_centers(reservoirs, clusters); });
-  LabeledCoreset coreset = calibration->finish_labeling(*target);
-  // Earlier centers stand for the last round's only if both give about the same rows to each cluster.
-  if (!is_complete &&
-      !std::ranges::equal(coreset.moments.get_centers().get_view().get_values(),
-                          clusters.partition_centers.get_view().get_values()) &&
-      !calibration->are_shifts_small(coreset, *target)) {
-    target = &clusters;
-    coreset = calibration->repeat_labeling(target->partition_centers);
-  }
+  if (!calibrated)
+    operation.run_task([&] { calibrated = calibration->calibrate_coreset(refined, total_weight, is_complete); });
   calibration.reset();
   transfer->wait_for_parts();
   if (accuracy.attempt_count() == 1) *result.mutable_reuse() = transfer->count_reused_rows();
   keep_headers(*transfer, regions, result);
-  const Calibration factors = is_complete ? coreset.moments.normalize_weights(total_weight)
-                                          : coreset.moments.calibrate_clusters(*target, total_weight);
-  run_store_step(operation, job, std::move(coreset), factors, clusters, finished.value().centers, result);
+  run_store_step(operation, job, std::move(calibrated.value().coreset), calibrated.value().factors, clusters,
+                 finished.value().centers, result);
   return result;
 }
 
