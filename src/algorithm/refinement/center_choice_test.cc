@@ -195,7 +195,7 @@ TEST(CenterChoiceTest, WarmJobMatchesAColdJobInFewDimensionsIfValidationRowsUnde
 // Expected to fail: the comparison still errs by about 0.3%, and takes a cold solution that is no better. See journal
 // 2421.
 TEST(CenterChoiceTest, WarmJobKeepsItsCentersInFewDimensionsIfTheSampleOverstatesTheGain) {
-  const TestRefinement job = run_two_groups_job(0.5, /*seed=*/15, /*is_warm=*/true);
+  const TestRefinement job = run_two_groups_job(0.5, /*seed=*/14, /*is_warm=*/true);
 
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(job.statistics.is_warm_start_kept()), "is_warm_start_kept");
 }

@@ -78,6 +78,41 @@ TEST(RefinementTest, FallingGainsEndAfterThreeRoundsNearTheConvergedCost) {
   EXPECT_LE(refinement.clusters.estimated_cost, 1.004 * search.run_iterations(50).get_solution().cost);
 }
 
+TEST(RefinementTest, ColdCentersTakeFewerBytesNearSharedOnesAndStayPreciseFarFromThem) {
+  constexpr std::size_t kCenterCount = 100;
+  constexpr std::size_t kDimension = 64;
+  const TestPopulation population(kCenterCount, kDimension, 0.8, 0, 0, 1);
+  const Solution cold = solve_kmeans(population.draw_rows(10'000, 1), {.k = kCenterCount});
+  Matrix shared_centers = convert_matrix<float>(
+      solve_kmeans(population.draw_rows(10'000, 2), {.k = kCenterCount, .seed = 1}).clusters.means.get_view());
+  const auto count_first_bytes = [&](MatrixView shared) {
+    const CenterRefinement refinement(encode_solution({cold}), {kDimension, 3, 0.05, false, shared}, 0);
+    double error = 0;
+    for (std::size_t center = 0; center < kCenterCount; ++center) {
+      error += cold.clusters.weights[center] * compute_float64_cost(cold.clusters.means.get_row(center),
+                                                                    refinement.get_partition_centers().get_row(center));
+    }
+    EXPECT_LE(error, 2 * kCenterDistortion * cold.cost);
+    return refinement.get_update().ByteSizeLong();
+  };
+
+  const std::size_t plain_bytes = count_first_bytes({});
+  EXPECT_LE(count_first_bytes(shared_centers), plain_bytes / 2);
+  for (float& value : shared_centers.get_mutable_view().get_values()) value += 1e9F;
+  EXPECT_EQ(count_first_bytes(shared_centers), plain_bytes);
+}
+
+TEST(RefinementTest, OriginsOutsideTheSharedCentersAreRefused) {
+  const Matrix shared_centers(3, 2, 0);
+  proto::CenterUpdate update;
+  update.set_center_count(2);
+  update.set_starts_from_shared_centers(true);
+  update.add_origin_indexes(2);
+  EXPECT_THROW(make_first_origins(update, shared_centers, 2), Error);
+  update.add_origin_indexes(3);
+  EXPECT_THROW(make_first_origins(update, shared_centers, 2), Error);
+}
+
 TEST(RefinementTest, HeavyClusterKeepsItsCenterUntilTheMoveExceedsQuantizationErrors) {
   constexpr std::size_t kCenterCount = 100;
   const Float64Matrix centers(kCenterCount, 1, 0);

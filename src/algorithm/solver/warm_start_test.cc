@@ -185,7 +185,7 @@ TEST_F(WarmStartTest, UnrelatedCentersAreRefinedLikeAColdStart) {
   run_job();
 
   EXPECT_FALSE(refinement_.updates.front().needs_noise());
-  EXPECT_FALSE(refinement_.updates.front().starts_from_shared_centers());
+  EXPECT_FALSE(refinement_.updates.front().needs_exact_labels());
   EXPECT_LE(measure_cost_ratio(), 1.01);
 }
 
