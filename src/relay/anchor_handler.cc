@@ -6,6 +6,7 @@
 #include "algorithm/coreset/explained_share.h"
 #include "algorithm/reservoir/cell_factors.h"
 #include "base/error.h"
+#include "relay/provisional_coreset.h"
 #include "relay/sample_handlers.h"
 #include "relay/step_handlers.h"
 
@@ -21,6 +22,18 @@ AnchoredReservoir::AnchoredReservoir(RegionSample& region_sample, const proto::C
       base_weights(std::exchange(region_sample.reservoir.weights, rescale_weights(sample.reservoir, cell_factors))),
       selector(reservoir, base_weights, sample.anchors.get_row_count()) {}
 
+AnchoredReservoir::AnchoredReservoir(const RegionSample& region_sample, const PartialReservoir& partial)
+    : sample(region_sample),
+      reservoir(partial.rows),
+      base_weights(reservoir.weights),
+      selector(reservoir, base_weights, sample.anchors.get_row_count(), partial.share) {}
+
+proto::AnchorSummary AnchoredReservoir::summarize_anchors() const {
+  proto::AnchorSummary summary = selector.summarize_rates();
+  summary.set_explained_share(estimate_explained_share(reservoir, sample.anchors, sample.inputs.setup));
+  return summary;
+}
+
 AnchoredReservoir& get_anchored_reservoir(StepContext& context) {
   const auto& cell_factors = context.get_entry(proto::RelayLogEntry::kCellFactors).cell_factors();
   const auto state = context.states.anchors.lock();
@@ -31,11 +44,10 @@ AnchoredReservoir& get_anchored_reservoir(StepContext& context) {
 }
 
 std::string handle_anchors(StepContext& context) {
-  const AnchoredReservoir& anchored = get_anchored_reservoir(context);
-  proto::AnchorSummary summary = anchored.selector.summarize_rates();
-  summary.set_explained_share(
-      estimate_explained_share(anchored.reservoir, anchored.sample.anchors, context.get_sites().get_setup()));
-  return summary.SerializeAsString();
+  if (!context.request.has_provisional())
+    return get_anchored_reservoir(context).summarize_anchors().SerializeAsString();
+  const std::shared_ptr<const AnchoredReservoir> anchored = open_provisional_reservoir(context);
+  return anchored ? anchored->summarize_anchors().SerializeAsString() : std::string();
 }
 
 }  // namespace coreset

@@ -10,6 +10,10 @@ namespace coreset {
 struct AnchoredReservoir {
   // Rescales the weights of `region_sample`, which must outlive the object.
   AnchoredReservoir(RegionSample& region_sample, const proto::CellFactors& cell_factors);
+  // Has no cell factors. The arguments must outlive the object.
+  AnchoredReservoir(const RegionSample& region_sample, const PartialReservoir& partial);
+
+  [[nodiscard]] proto::AnchorSummary summarize_anchors() const;
 
   const RegionSample& sample;
   const Reservoir& reservoir;

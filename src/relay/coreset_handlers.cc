@@ -1,6 +1,7 @@
 #include <memory>
 
 #include "algorithm/coreset/anchor_weights.h"
+#include "relay/provisional_coreset.h"
 #include "relay/region_coreset.h"
 #include "relay/sent_parts.h"
 #include "relay/step_handlers.h"
@@ -16,6 +17,7 @@ struct CoresetState {
 namespace {
 
 std::shared_ptr<RegionCoreset> select_coreset(StepContext& context) {
+  if (context.request.has_provisional()) return select_provisional_coreset(context);
   const proto::RelayLogEntry* entry = context.find_entry(proto::RelayLogEntry::kCoresetPlan);
   if (entry == nullptr) entry = &context.get_entry(proto::RelayLogEntry::kInheritedHeader);
   const AnchoredReservoir& anchored = get_anchored_reservoir(context);
@@ -32,7 +34,7 @@ std::shared_ptr<RegionCoreset> select_coreset(StepContext& context) {
 }  // namespace
 
 std::string handle_anchor_points(StepContext& context) {
-  return get_anchored_reservoir(context).sample.inputs.anchors.value().SerializeAsString();
+  return select_coreset(context)->get_sample().inputs.anchors.value().SerializeAsString();
 }
 
 std::string handle_header(StepContext& context) {
@@ -40,7 +42,7 @@ std::string handle_header(StepContext& context) {
   proto::RegionHeader& header = *entry.mutable_inherited_header() =
       select_coreset(context)->fetch_codec(context.access).get_header();
   // A job that inherits the header then names it by its digest.
-  cache_entry(context, entry);
+  if (!context.request.has_provisional()) cache_entry(context, entry);
   header.clear_anchors();
   header.clear_initial_centers();
   return header.SerializeAsString();

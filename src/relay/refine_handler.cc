@@ -6,6 +6,7 @@
 #include "base/bytes.h"
 #include "base/error.h"
 #include "relay/anchor_handler.h"
+#include "relay/provisional_coreset.h"
 #include "relay/sample_handlers.h"
 #include "relay/step_handlers.h"
 #include "relay/stored_entries.h"
@@ -70,6 +71,7 @@ struct RefineState {
 };
 
 std::string handle_refine(StepContext& context) {
+  release_provisional_coreset(context);
   const AnchoredReservoir& anchored = get_anchored_reservoir(context);
   const auto state = context.states.refine.lock();
   return state->open_refinement(context, anchored).compute_reply(list_updates(context)).SerializeAsString();

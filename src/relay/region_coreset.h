@@ -24,6 +24,7 @@ class RegionCoreset {
   RegionCoreset(const RegionSites& sites, const AnchoredReservoir& anchored,
                 const proto::RegionHeader& inherited_header);
 
+  [[nodiscard]] const RegionSample& get_sample() const { return anchored_.sample; }
   [[nodiscard]] const CoresetSelection& get_selection() const { return selection_; }
 
   // Trains the row model on first use, unless the header is inherited.

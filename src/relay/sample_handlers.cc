@@ -164,25 +164,31 @@ struct SampleState {
     if (std::exchange(latest_position, position) != position) replies.clear();
   }
 
-  const proto::ReservoirSummary& collect_reservoir(StepContext& context, const proto::CollectRequest& limits) {
-    if (sample != nullptr) return summary;
+  // Returns collect(sites), which calls `collector`.
+  auto run_collector(StepContext& context, const auto& collect) {
     proto::SamplingRequest request;
     request.mutable_collect();
-    advance_position(context, request);
+    if (sample == nullptr) advance_position(context, request);
     if (!collector) {
       ReservoirInputs inputs = read_inputs(context);
       if (!inputs.anchors) anchor_file.emplace(context, inputs).load_anchors(inputs);
-      collector.emplace(std::move(inputs), slices.emplace(context));
+      if (!slices) slices.emplace(context);
+      collector = std::make_shared<ReservoirCollector>(std::move(inputs), *slices);
     }
     RelaySiteChannel sites(context);
     try {
-      summary = collector->collect_reservoir(sites, limits);
+      return collect(sites);
     } catch (const BlockedRequest&) {
       throw;
     } catch (...) {
-      collector.reset();
+      if (sample == nullptr) collector.reset();
       throw;
     }
+  }
+
+  const proto::ReservoirSummary& collect_reservoir(StepContext& context, const proto::CollectRequest& limits) {
+    if (sample != nullptr) return summary;
+    summary = run_collector(context, [&](SiteChannel& sites) { return collector->collect_reservoir(sites, limits); });
     if (summary.outcome() != proto::ReservoirSummary::COLLECTED) return summary;
     RegionSample& collected = collector->get_sample();
     if (anchor_file) anchor_file->store_anchors(collected.inputs);
@@ -196,7 +202,7 @@ struct SampleState {
   SiteSlots replies;
   std::optional<StoredSlices> slices;
   std::optional<AnchorFile> anchor_file;  // Under a new plan.
-  std::optional<ReservoirCollector> collector;
+  std::shared_ptr<ReservoirCollector> collector;
   proto::ReservoirSummary summary;
   RegionSample* sample = nullptr;  // In `collector`, once it is complete.
 };
@@ -217,6 +223,13 @@ RegionSample& collect_sample(StepContext& context) {
   const auto outcome = state->collect_reservoir(context, {}).outcome();
   check_argument(state->sample != nullptr, "cannot use the reservoir: outcome={}", std::to_underlying(outcome));
   return *state->sample;
+}
+
+PartialSample collect_partial_sample(StepContext& context, std::size_t slice_count) {
+  const auto state = context.states.sample.lock();
+  PartialReservoir reservoir = state->run_collector(
+      context, [&](SiteChannel& sites) { return state->collector->collect_first_slices(sites, slice_count); });
+  return {{state->collector, &state->collector->get_sample()}, std::move(reservoir)};
 }
 
 std::string handle_sampling(StepContext& context) {

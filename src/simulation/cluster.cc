@@ -130,9 +130,17 @@ void SimulatedCluster::call_leader_from(Process& caller, const std::function<voi
 
 void SimulatedCluster::ingest_version(const std::string& site, std::uint64_t version, const std::string& holder) {
   IngestRequest request;
-  request.inputs = {
-      {.name = "rows",
-       .generator = workload_.describe_rows(site, version, workload_.get_added_row_count(site, version))}};
+  const std::uint64_t row_count = workload_.get_added_row_count(site, version);
+  const std::uint64_t partition_count = workload_.partition_count;
+  if (partition_count == 0)
+    request.inputs = {{.name = "rows", .generator = workload_.describe_rows(site, version, row_count)}};
+  for (std::uint64_t index = 0; index < partition_count; ++index) {
+    const std::uint64_t number = version * partition_count + index;
+    request.partitions.push_back(
+        {fmt::format("part-{}", number),
+         {{.name = "rows",
+           .generator = workload_.describe_rows(site, number, (row_count + index) / partition_count)}}});
+  }
   update_store(site, holder.empty() ? site : holder,
                [&](SegmentStore& store, CatalogClient& catalog) { store.ingest_rows(request, catalog); });
 }

@@ -55,14 +55,16 @@ void InvariantChecker::check_payload(const CallRecord& call) {
   const std::string& region = call.server->region;
   const std::size_t log_size = get_prefix_size(call.request.log());
   std::set<std::size_t>& log_sizes = attempt_log_sizes_[{call.job_id, region}];
-  if (call.request.has_anchors()) log_sizes.insert(log_size);
+  const bool is_provisional = call.request.has_provisional();
+  if (call.request.has_anchors() && !is_provisional) log_sizes.insert(log_size);
   if ((!call.request.has_parts() && !call.request.has_header()) || call.epoch < load_epoch()) return;
   downloading_job_ids_.insert(call.job_id);
   // Each attempt has its own plan in the log. Only that of an inherited plan precedes the anchors.
   const bool is_inherited = log_sizes.empty() || log_size < *log_sizes.begin();
-  if (!is_inherited) log_sizes.insert(log_size);
-  const int attempt = is_inherited ? kInheritedAttempt
-                                   : static_cast<int>(std::distance(log_sizes.begin(), log_sizes.find(log_size))) - 1;
+  if (!is_inherited && !is_provisional) log_sizes.insert(log_size);
+  const int attempt = is_provisional ? kProvisionalAttempt
+                      : is_inherited ? kInheritedAttempt
+                                     : static_cast<int>(std::distance(log_sizes.begin(), log_sizes.find(log_size))) - 1;
   StoredBlobs blobs(store_, call.job_id);
   const std::optional<RegionKeys> keys = RegionKeys::load_keys(blobs, attempt, region);
   if (!keys) return;

@@ -6,11 +6,12 @@
 
 namespace coreset {
 
-void run_cluster(Workload workload, const std::function<void(Scheduler&, SimulatedCluster&)>& client) {
+void run_cluster(Workload workload, const std::function<void(Scheduler&, SimulatedCluster&)>& client,
+                 std::uint32_t max_message_row_count) {
   constexpr std::uint64_t kMaxSwitchCount = 10'000'000;
   set_thread_count(1);
   spdlog::set_level(spdlog::level::off);
-  workload.config.limits.max_message_row_count = 0;
+  workload.config.limits.max_message_row_count = max_message_row_count;
   Scheduler scheduler(0, false);
   SimulatedCluster cluster(scheduler, workload);
   scheduler.start_task([&] {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <functional>
 #include <string>
 
@@ -10,8 +11,9 @@
 namespace coreset {
 
 // Runs `client` in a task of a cluster that holds the workload's rows. Ends the process on a deadlock or a livelock.
-// Messages have their production sizes. Changes the process's thread count and log level.
-void run_cluster(Workload workload, const std::function<void(Scheduler&, SimulatedCluster&)>& client);
+// By default, messages have their production sizes. Changes the process's thread count and log level.
+void run_cluster(Workload workload, const std::function<void(Scheduler&, SimulatedCluster&)>& client,
+                 std::uint32_t max_message_row_count = 0);
 
 // Submits the workload's job, and returns its record once it has been released.
 proto::JobRecord run_job(Scheduler& scheduler, SimulatedCluster& cluster, bool waits_for_release = true,

@@ -125,6 +125,8 @@ class Run {
 
   MessageFault observe_call(const CallRecord& call) {
     if (call.operation == "coded_rows") report_.events["path: modulo-coded reservoir"] = 1;
+    if (call.request.has_provisional() && call.request.has_parts()) report_.events["path: provisional coreset"] = 1;
+    if (!call.request.parts().cached_parts().empty()) report_.events["path: cached parts"] = 1;
     if (call.server->name.ends_with("relay1") && call.operation != "release") report_.events["path: failover"] = 1;
     return faults_.choose_message_fault(call);
   }
@@ -347,12 +349,9 @@ const FaultFreeResult& get_fault_free_result(const Workload& workload, bool has_
   return entry->second;
 }
 
-}  // namespace
-
-SimulationReport run_simulation(std::uint64_t seed, MomentFault moment_fault, bool prints_trace) {
+SimulationReport simulate_workload(std::uint64_t seed, const Workload& workload, bool prints_trace) {
   set_thread_count(1);
   spdlog::set_level(spdlog::level::off);
-  const Workload workload = make_workload(static_cast<std::uint32_t>(seed % kWorkloadCount), moment_fault);
   const FaultFreeResult& fault_free = get_fault_free_result(workload, false);
   if (!fault_free.violations.empty()) return {.violations = fault_free.violations};
   Run run(seed, workload, prints_trace);
@@ -370,6 +369,18 @@ SimulationReport run_simulation(std::uint64_t seed, MomentFault moment_fault, bo
     }
   }
   return report;
+}
+
+}  // namespace
+
+SimulationReport run_simulation(std::uint64_t seed, MomentFault moment_fault, bool prints_trace) {
+  return simulate_workload(seed, make_workload(static_cast<std::uint32_t>(seed % kWorkloadCount), moment_fault),
+                           prints_trace);
+}
+
+SimulationReport run_partitioned_simulation(std::uint64_t seed, bool prints_trace) {
+  return simulate_workload(
+      seed, make_partitioned_workload(static_cast<std::uint32_t>(seed % kPartitionedWorkloadCount)), prints_trace);
 }
 
 }  // namespace coreset

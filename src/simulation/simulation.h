@@ -24,6 +24,9 @@ struct SimulationReport {
 [[nodiscard]] SimulationReport run_simulation(std::uint64_t seed, MomentFault moment_fault = MomentFault::kNone,
                                               bool prints_trace = false);
 
+// Likewise on the partitioned workloads, whose jobs send a provisional coreset.
+[[nodiscard]] SimulationReport run_partitioned_simulation(std::uint64_t seed, bool prints_trace = false);
+
 inline constexpr std::uint32_t kNightWorkloadCount = 8;
 
 // Likewise runs three nights on a sliding window of partitions, with warm starts, a purge, replicas and damage to the

@@ -80,6 +80,20 @@ TEST(SimulationTest, EstimateThatNoCoresetMeetsRefusesTheJobUnderFaults) {
   EXPECT_GT(events["fault: coordinator crash"], 0);
 }
 
+TEST(SimulationTest, JobsWithAProvisionalCoresetGiveTheSameResultsUnderFaults) {
+  EventCounts events;
+  for (std::uint64_t seed = 0; seed < 8 * kPartitionedWorkloadCount; ++seed) {
+    const SimulationReport report = run_partitioned_simulation(seed);
+    EXPECT_THAT(report.violations, testing::IsEmpty())
+        << "replay with: build/tests/simulate " << seed << " --partitioned --trace";
+    for (const auto& [name, count] : report.events) events[name] += count;
+  }
+
+  for (const char* name :
+       {"fault: coordinator crash", "fault: relay crash", "path: cached parts", "path: provisional coreset"})
+    EXPECT_GT(events[name], 0) << name;
+}
+
 TEST(SimulationTest, NightsGiveTheSameResultsWhateverTheFaultsReplicasAndCachedRows) {
   EventCounts events;
   for (std::uint64_t seed = 0; seed < 5 * kNightWorkloadCount; ++seed) {

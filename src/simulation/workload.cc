@@ -105,6 +105,15 @@ Workload make_workload(std::uint32_t index, MomentFault moment_fault) {
   return workload;
 }
 
+Workload make_partitioned_workload(std::uint32_t index) {
+  // These have the largest shape, and indexes of their own.
+  Workload workload = make_workload(2 + 6 * index);
+  workload.index += kWorkloadCount;
+  workload.partition_count = 3;
+  workload.row_counts[workload.ingest_site] += 4000;
+  return workload;
+}
+
 std::unique_ptr<RowSource> open_workload_rows(std::string_view description) {
   return std::make_unique<WorkloadRows>(description);
 }

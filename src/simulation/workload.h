@@ -35,6 +35,8 @@ struct Workload {
   double inlier_spread = 1;
   // The rows that each site holds at the start, in two versions. A site may have none.
   std::map<std::string, std::uint64_t> row_counts;
+  // Of each version. With 0, a version is one unnamed partition.
+  std::uint32_t partition_count = 0;
   // The site to which a third version may be added.
   std::string ingest_site;
   MomentFault moment_fault = MomentFault::kNone;
@@ -49,6 +51,11 @@ struct Workload {
 // calibration, and a quarter of those a modulo-coded reservoir. Some standardize or normalize their rows, and the last
 // six have an offset at which centers need float64.
 [[nodiscard]] Workload make_workload(std::uint32_t index, MomentFault moment_fault = MomentFault::kNone);
+
+inline constexpr std::uint32_t kPartitionedWorkloadCount = 3;
+
+// Has enough rows and partitions for a provisional coreset.
+[[nodiscard]] Workload make_partitioned_workload(std::uint32_t index);
 
 // A RowSourceFactory: uniform clusters, with duplicates and far outliers.
 [[nodiscard]] std::unique_ptr<RowSource> open_workload_rows(std::string_view description);

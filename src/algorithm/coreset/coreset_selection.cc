@@ -82,9 +82,10 @@ struct CoresetSelector::SampleCount {
 };
 
 CoresetSelector::CoresetSelector(const Reservoir& reservoir, std::span<const double> base_weights,
-                                 std::size_t anchor_count)
+                                 std::size_t anchor_count, double share)
     : reservoir_(reservoir),
       base_weights_(base_weights),
+      share_(share),
       anchor_weights_(anchor_count),
       mean_costs_(anchor_weights_.size()) {
   struct AnchorSums {
@@ -108,7 +109,7 @@ CoresetSelector::CoresetSelector(const Reservoir& reservoir, std::span<const dou
   for (std::size_t anchor = 0; anchor < mean_costs_.size(); ++anchor) {
     double counted_weight = 0;
     for (const std::vector<AnchorSums>& chunk : chunks) {
-      anchor_weights_[anchor] += chunk[anchor].base_weight;
+      anchor_weights_[anchor] += chunk[anchor].base_weight / share;
       cost_ += chunk[anchor].cost;
       counted_weight += chunk[anchor].counted_weight;
       mean_costs_[anchor] += chunk[anchor].counted_cost;
@@ -170,11 +171,11 @@ proto::AnchorSummary CoresetSelector::summarize_rates() const {
     return sums;
   });
   proto::AnchorSummary summary;
-  summary.set_cost(cost_);
+  summary.set_cost(cost_ / share_);
   for (int index = 0; index < kRateCount; ++index) {
     const auto sum_blocks = [&](Values Sums::* values) {
       return std::ranges::fold_left(blocks, 0.0,
-                                    [&](double sum, const Sums& sums) { return sum + (sums.*values)[index]; });
+                                    [&](double sum, const Sums& sums) { return sum + (sums.*values)[index] / share_; });
     };
     proto::RateOutcome& outcome = *summary.add_outcomes();
     outcome.set_rate(rates[index]);

@@ -38,8 +38,10 @@ struct CoresetSelection {
 // Performs no I/O. Thread-safe.
 class CoresetSelector {
  public:
-  // `reservoir` has rescaled weights, and `base_weights` are those before. Both must outlive the selector.
-  CoresetSelector(const Reservoir& reservoir, std::span<const double> base_weights, std::size_t anchor_count);
+  // `reservoir` has rescaled weights, and `base_weights` are those before. Both must outlive the selector. If the
+  // rows are only `share` of the region's reservoir, the summary and the plan's statistics are estimates for all of it.
+  CoresetSelector(const Reservoir& reservoir, std::span<const double> base_weights, std::size_t anchor_count,
+                  double share = 1);
 
   [[nodiscard]] double get_mean_cost(std::size_t anchor) const { return mean_costs_[anchor]; }
 
@@ -71,6 +73,7 @@ class CoresetSelector {
 
   const Reservoir& reservoir_;
   std::span<const double> base_weights_;
+  double share_;
   std::vector<double> anchor_weights_;
   std::vector<double> mean_costs_;
   double cost_ = 0;

@@ -26,10 +26,10 @@ BatchedRowFetch::BatchedRowFetch(const proto::JobSetup& job, const SampleDirecto
   for (Matrix& buffer : buffers_) buffer = Matrix(std::min(row_count, batch_row_count_), job.dimension());
 }
 
-std::unique_ptr<BatchedRowFetch::Batch> BatchedRowFetch::plan_batch() {
-  if (next_list_ == list_sizes_.size()) return nullptr;
+std::unique_ptr<BatchedRowFetch::Batch> BatchedRowFetch::plan_batch(std::size_t list_count) {
+  if (next_list_ >= list_count) return nullptr;
   auto batch = std::make_unique<Batch>(job_, directory_);
-  while (next_list_ < list_sizes_.size()) {
+  while (next_list_ < list_count) {
     const std::size_t row_count = list_sizes_[next_list_];
     const std::size_t end = std::min(row_count, next_row_ + batch_row_count_);
     if (batch->fetch.get_row_count() + end - next_row_ > batch_row_count_) break;
@@ -52,9 +52,10 @@ void BatchedRowFetch::store_batch(const Batch& batch) {
   }
 }
 
-bool BatchedRowFetch::fetch_rows(SiteChannel& sites, const CellReferences* references, std::size_t max_failure_count) {
+bool BatchedRowFetch::fetch_rows(SiteChannel& sites, const CellReferences* references, std::size_t max_failure_count,
+                                 std::size_t list_count) {
   while (true) {
-    if (!pending_batch_) pending_batch_ = plan_batch();
+    if (!pending_batch_) pending_batch_ = plan_batch(list_count);
     if (!pending_batch_ && !fetched_batch_) break;
     bool is_decoded = true;
     sites.run_together(
@@ -70,7 +71,7 @@ bool BatchedRowFetch::fetch_rows(SiteChannel& sites, const CellReferences* refer
     fetched_batch_ = std::move(pending_batch_);
     if (fetched_batch_) failure_count_ += fetched_batch_->fetch.count_failures(0, fetched_batch_->points.row_count);
   }
-  buffers_ = {};
+  if (next_list_ == list_sizes_.size()) buffers_ = {};
   return true;
 }
 

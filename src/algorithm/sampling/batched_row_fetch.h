@@ -34,9 +34,11 @@ class BatchedRowFetch {
   BatchedRowFetch(const proto::JobSetup& job, const SampleDirectory& directory, Lists& lists,
                   std::vector<std::size_t> list_sizes, bool keeps_records);
 
-  // Returns false once over `max_failure_count` rows have failed to decode. If `sites` throws, a call with the same
-  // arguments continues from the rows received. After an exception from store_block the object is unusable.
-  [[nodiscard]] bool fetch_rows(SiteChannel& sites, const CellReferences* references, std::size_t max_failure_count);
+  // Stores at least the first `list_count` lists. Returns false once over `max_failure_count` rows have failed to
+  // decode. If `sites` throws, the next call continues from the rows received. After an exception from store_block the
+  // object is unusable.
+  [[nodiscard]] bool fetch_rows(SiteChannel& sites, const CellReferences* references, std::size_t max_failure_count,
+                                std::size_t list_count);
 
  private:
   struct Batch {
@@ -47,8 +49,8 @@ class BatchedRowFetch {
     MutableMatrixView points;
   };
 
-  // Returns null after the last.
-  [[nodiscard]] std::unique_ptr<Batch> plan_batch();
+  // Returns null after the last batch of the first `list_count` lists.
+  [[nodiscard]] std::unique_ptr<Batch> plan_batch(std::size_t list_count);
   void store_batch(const Batch& batch);
 
   const proto::JobSetup& job_;

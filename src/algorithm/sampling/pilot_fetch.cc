@@ -83,7 +83,8 @@ const Pilot* PilotFetch::fetch_pilot(SiteChannel& sites) {
     std::ignore = reference_fetch_.fetch_rows(sites, nullptr, 0, reference_points_.get_mutable_view());
     references_.emplace(job_, reference_points_, reference_indexes_);
   }
-  if (!row_fetch_.value().fetch_rows(sites, &*references_, SamplingPlan(job_).max_resend_count)) return nullptr;
+  if (!row_fetch_.value().fetch_rows(sites, &*references_, SamplingPlan(job_).max_resend_count, slices_.size()))
+    return nullptr;
   references_.reset();
   row_writer_.value().finish_slice("");
   SliceCache::Contents contents = row_file_->commit_file();

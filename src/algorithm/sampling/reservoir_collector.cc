@@ -119,7 +119,16 @@ bool ReservoirCollector::plan_anchors(SiteChannel& sites) {
   return true;
 }
 
-bool ReservoirCollector::fetch_slices(SiteChannel& sites) {
+void ReservoirCollector::count_samples(SiteChannel& sites) {
+  if (listed_slices_) return;
+  sample_size_ = listing_.value().fetch_totals(sites);
+  for (const SliceState& slice : slices_) sample_size_ += slice.totals.sample().sample_size();
+}
+
+bool ReservoirCollector::fetch_slices(SiteChannel& sites, std::size_t slice_count) {
+  if (summary_) return summary_->outcome() == proto::ReservoirSummary::COLLECTED;
+  if (!listed_slices_) list_rows(sites);
+  if (!sample_.inputs.anchors && !plan_anchors(sites)) return false;
   const std::uint64_t max_failure_count = SamplingPlan(job_).max_resend_count;
   if (stored_failure_count_ > max_failure_count) return false;
   if (!slice_fetch_) {
@@ -136,24 +145,36 @@ bool ReservoirCollector::fetch_slices(SiteChannel& sites) {
     slice_fetch_.emplace(job_, sample_.inputs.log, sample_.directory, sample_.anchors, std::move(missing), cache_,
                          load_new_slice);
   }
-  return slice_fetch_->fetch_slices(sites, max_failure_count - stored_failure_count_);
+  return slice_fetch_->fetch_slices(sites, max_failure_count - stored_failure_count_, slice_count);
+}
+
+Reservoir ReservoirCollector::open_slices(std::size_t slice_count) const {
+  std::vector<EncodedSlice> encoded;
+  for (const SliceState& slice : slices_ | std::views::take(slice_count)) encoded.push_back(slice.encoded.value());
+  Reservoir reservoir = open_reservoir(encoded, sample_.anchors, [this] { cache_.report_damage(); });
+  run_parallel(encoded.size(), [&](std::size_t slice) {
+    for (std::size_t row = reservoir.slice_offsets[slice]; row < reservoir.slice_offsets[slice + 1]; ++row)
+      reservoir.origins[row] = sample_.directory.locate_row(slice, reservoir.origins[row]);
+  });
+  return reservoir;
+}
+
+PartialReservoir ReservoirCollector::collect_first_slices(SiteChannel& sites, std::size_t slice_count) {
+  check_argument(slice_count <= slices_.size(), "cannot collect slice_count={}, expected at most {}", slice_count,
+                 slices_.size());
+  count_samples(sites);
+  if (sample_size_ == 0 || !fetch_slices(sites, slice_count)) return {};
+  double sample_size = 0;
+  for (const SliceState& slice : slices_ | std::views::take(slice_count))
+    sample_size += static_cast<double>(slice.totals.sample().sample_size());
+  return {open_slices(slice_count), sample_size / static_cast<double>(sample_size_)};
 }
 
 proto::ReservoirSummary ReservoirCollector::open_sample() {
   slice_fetch_.reset();
   TotalsSum sum(sample_.inputs.log.get_cell_count());
-  std::vector<EncodedSlice> encoded;
-  for (SliceState& slice : slices_) {
-    sum.add_totals(slice.totals);
-    encoded.push_back(std::move(slice.encoded.value()));
-  }
-  slices_.clear();
-  Reservoir& reservoir = sample_.reservoir =
-      open_reservoir(encoded, sample_.anchors, [this] { cache_.report_damage(); });
-  run_parallel(encoded.size(), [&](std::size_t slice) {
-    for (std::size_t row = reservoir.slice_offsets[slice]; row < reservoir.slice_offsets[slice + 1]; ++row)
-      reservoir.origins[row] = sample_.directory.locate_row(slice, reservoir.origins[row]);
-  });
+  for (const SliceState& slice : slices_) sum.add_totals(slice.totals);
+  const Reservoir& reservoir = sample_.reservoir = open_slices(slices_.size());
   proto::ReservoirSummary summary = summarize_cell_weights(
       reservoir, sum.cell_weights, /*is_estimate=*/std::isfinite(sample_.inputs.log.get_depth()));
   *summary.mutable_totals() = sum.totals;
@@ -162,15 +183,11 @@ proto::ReservoirSummary ReservoirCollector::open_sample() {
 }
 
 proto::ReservoirSummary ReservoirCollector::build_reservoir(SiteChannel& sites, const proto::CollectRequest& request) {
-  if (!listed_slices_) {
-    sample_size_ = listing_.value().fetch_totals(sites);
-    for (const SliceState& slice : slices_) sample_size_ += slice.totals.sample().sample_size();
-  }
+  count_samples(sites);
   if (request.has_max_sample_size() && sample_size_ > request.max_sample_size())
     return make_failure(proto::ReservoirSummary::SAMPLE_TOO_LARGE);
   if (!summary_) {
-    if (!listed_slices_) list_rows(sites);
-    const bool is_decoded = (sample_.inputs.anchors || plan_anchors(sites)) && fetch_slices(sites);
+    const bool is_decoded = fetch_slices(sites, slices_.size());
     summary_ = is_decoded ? open_sample() : make_failure(proto::ReservoirSummary::TOO_MANY_UNDECODED_ROWS);
   }
   return *summary_;

@@ -35,6 +35,12 @@ struct RegionSample {
   std::vector<std::string> slice_keys;  // In the SliceCache.
 };
 
+// The rows of a region's first slices.
+struct PartialReservoir {
+  Reservoir rows;
+  double share = 0;  // Of the region's samples.
+};
+
 // Builds a region's reservoir: computes the anchors from a pilot unless they are inherited, and fetches the slices that
 // the cache lacks. The result does not depend on the cache. Not thread-safe.
 class ReservoirCollector {
@@ -47,7 +53,12 @@ class ReservoirCollector {
   // If `sites` throws, the next call continues from what was received. After another exception the object is unusable.
   [[nodiscard]] proto::ReservoirSummary collect_reservoir(SiteChannel& sites, const proto::CollectRequest& request);
 
-  // Requires a summary whose outcome is COLLECTED.
+  // Does the part of collect_reservoir that the first `slice_count` slices need, and continues like it. Returns no rows
+  // if the outcome cannot be COLLECTED. The rows refer to this object, and later calls change only the sample's
+  // reservoir.
+  [[nodiscard]] PartialReservoir collect_first_slices(SiteChannel& sites, std::size_t slice_count);
+
+  // Requires a summary whose outcome is COLLECTED, or without its reservoir, rows from collect_first_slices.
   [[nodiscard]] RegionSample& get_sample() { return sample_; }
 
  private:
@@ -62,7 +73,10 @@ class ReservoirCollector {
   void check_space() const;
   void list_rows(SiteChannel& sites);
   [[nodiscard]] bool plan_anchors(SiteChannel& sites);
-  [[nodiscard]] bool fetch_slices(SiteChannel& sites);
+  void count_samples(SiteChannel& sites);
+  // Returns false if too many rows cannot be decoded.
+  [[nodiscard]] bool fetch_slices(SiteChannel& sites, std::size_t slice_count);
+  [[nodiscard]] Reservoir open_slices(std::size_t slice_count) const;
   [[nodiscard]] proto::ReservoirSummary open_sample();
   [[nodiscard]] proto::ReservoirSummary build_reservoir(SiteChannel& sites, const proto::CollectRequest& request);
 

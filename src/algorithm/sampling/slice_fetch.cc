@@ -78,6 +78,12 @@ SliceFetch::SliceFetch(const proto::JobSetup& job, const SamplingLog& log, const
   });
 }
 
+bool SliceFetch::fetch_slices(SiteChannel& sites, std::size_t max_failure_count, std::size_t end_index) {
+  return row_fetch_.fetch_rows(
+      sites, references_ ? &*references_ : nullptr, max_failure_count,
+      std::ranges::lower_bound(slices_, end_index, {}, &MissingSlice::index) - slices_.begin());
+}
+
 void SliceFetch::add_row(std::size_t slice, std::size_t row, RowFetch& fetch) const {
   fetch.add_row(slices_[slice].index, slices_[slice].listed.rows, row);
 }

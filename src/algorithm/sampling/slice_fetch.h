@@ -34,10 +34,8 @@ class SliceFetch : private BatchedRowFetch::Lists {
   SliceFetch(const SliceFetch&) = delete;
   SliceFetch& operator=(const SliceFetch&) = delete;
 
-  // As BatchedRowFetch::fetch_rows.
-  [[nodiscard]] bool fetch_slices(SiteChannel& sites, std::size_t max_failure_count) {
-    return row_fetch_.fetch_rows(sites, references_ ? &*references_ : nullptr, max_failure_count);
-  }
+  // As BatchedRowFetch::fetch_rows, for the slices whose index is below `end_index`.
+  [[nodiscard]] bool fetch_slices(SiteChannel& sites, std::size_t max_failure_count, std::size_t end_index);
 
  private:
   void add_row(std::size_t slice, std::size_t row, RowFetch& fetch) const override;

@@ -21,12 +21,16 @@ QuantizedRows RowCache::CachedParts::decode_rows() const {
 }
 
 void RowCache::add_job(BlobReader& blobs, int attempt_count) {
-  for (int attempt = attempt_count - 1; attempt >= kInheritedAttempt; --attempt) {
-    try {
-      if (auto keys = RegionKeys::load_keys(blobs, attempt, region_))
-        sources_.emplace_back(blobs, std::move(*keys), dimension_);
-    } catch (const Error&) {
-    }
+  for (int attempt = attempt_count - 1; attempt >= kInheritedAttempt; --attempt) add_attempt(blobs, attempt);
+}
+
+bool RowCache::add_attempt(BlobReader& blobs, int attempt) {
+  try {
+    std::optional<RegionKeys> keys = RegionKeys::load_keys(blobs, attempt, region_);
+    if (keys) sources_.emplace_back(blobs, std::move(*keys), dimension_);
+    return keys.has_value();
+  } catch (const Error&) {
+    return false;
   }
 }
 

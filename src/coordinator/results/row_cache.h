@@ -41,6 +41,8 @@ class RowCache {
   // Appends the job's first `attempt_count` coresets to the order of preference. `blobs` must outlive the cache.
   // Not thread-safe.
   void add_job(BlobReader& blobs, int attempt_count);
+  // Likewise for one coreset. Returns whether the job has it.
+  bool add_attempt(BlobReader& blobs, int attempt);
 
   // Returns the parts that may share rows with those of `queries`, from the first coreset that has all of them with at
   // most `max_row_count` rows. The rows of a slice that it lacks may be in any slice that this job lacks.

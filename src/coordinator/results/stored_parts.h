@@ -20,6 +20,9 @@ inline constexpr std::uint32_t kResultFormatVersion = 4;
 inline constexpr int kMaxAttemptCount = 3;
 // The coreset of an inherited plan precedes those attempts, so a job that abandons the plan still has all of them.
 inline constexpr int kInheritedAttempt = -1;
+// The rows of the first slices, which a new plan sends while the relays fetch the others. Only the row cache reads
+// them.
+inline constexpr int kProvisionalAttempt = -2;
 
 // The blob with the proto::PartIndex of a region. A job that is not done keeps it too, for the row cache.
 std::string get_index_key(int attempt, const std::string& region);

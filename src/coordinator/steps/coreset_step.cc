@@ -34,18 +34,15 @@ RegionKeys make_keys(const std::string& region, const RegionCoresetRequest& requ
   return {region, std::move(index)};
 }
 
-// The anchors are a request of their own, so that they cross the link while the relay trains the row model.
-proto::RegionHeader fetch_header(JobOperation& operation, RegionClient& client, std::size_t log_size) {
-  std::array<proto::RelayRequest, 2> requests;
-  requests[0].mutable_header();
-  requests[1].mutable_anchor_points();
-  std::array<std::string, 2> payloads;
-  run_concurrently(operation.dependencies.runtime, requests.size(), requests.size(), [&](std::size_t index) {
-    operation.run_task([&] { payloads[index] = client.call_relay("coreset", requests[index], log_size); });
-  });
-  auto header = parse_message<proto::RegionHeader>(payloads[0]);
-  *header.mutable_anchors() = parse_message<proto::EncodedAnchors>(payloads[1]);
-  return header;
+// Returns nothing if the provisional header of `region` is missing or damaged.
+std::optional<proto::EncodedAnchors> load_provisional_anchors(BlobReader& blobs, const std::string& region) {
+  try {
+    if (const auto keys = RegionKeys::load_keys(blobs, kProvisionalAttempt, region))
+      return parse_message<proto::RegionHeader>(load_required_blob(blobs, keys->get_header_key())).anchors();
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::kDataLoss) throw;
+  }
+  return std::nullopt;
 }
 
 }  // namespace
@@ -55,10 +52,10 @@ CoresetTransfer::CoresetTransfer(JobOperation& operation, const RegionClients& r
     : operation_(operation),
       decoded_parts_(decoded_parts),
       request_(std::move(request)),
-      cached_jobs_(operation.dependencies.context.open_cached_jobs()) {
+      cached_jobs_(is_provisional() ? decltype(cached_jobs_)() : operation.dependencies.context.open_cached_jobs()) {
   operation.progress.start_step("coreset");
   for (const auto [client, region] : std::views::zip(regions, request_.regions)) {
-    if (region.inherited_header == nullptr) {
+    if (region.inherited_header == nullptr && !is_provisional()) {
       proto::RelayLogEntry entry;
       *entry.mutable_coreset_plan() = region.plan;
       client->append_entry(entry);
@@ -82,7 +79,7 @@ CoresetTransfer::CoresetTransfer(JobOperation& operation, const RegionClients& r
     RegionDownload& download = downloads_[region];
     const bool is_stored = download.keys && stored_keys.contains(download.keys->get_header_key());
     download.header_task = start_task([this, region, is_stored] { download_header(region, is_stored); });
-    download.totals_task = start_task([this, region] { download_totals(region); });
+    if (!is_provisional()) download.totals_task = start_task([this, region] { download_totals(region); });
     download.batch_progress.resize(download.batches.size());
     for (std::size_t index = 0; index < std::min(kStreamCount, download.batches.size()); ++index)
       download.stream_tasks.push_back(start_task([this, region, index] { download_stream(region, index); }));
@@ -102,6 +99,14 @@ void CoresetTransfer::join_tasks() {
     join_task(download.totals_task);
     std::ranges::for_each(download.stream_tasks, join_task);
   }
+}
+
+proto::RelayRequest CoresetTransfer::make_request(std::size_t region) const {
+  proto::RelayRequest request;
+  if (!is_provisional()) return request;
+  request.mutable_provisional()->set_slice_count(request_.regions[region].slices.size());
+  *request.mutable_provisional()->mutable_plan() = request_.regions[region].plan;
+  return request;
 }
 
 std::shared_future<void> CoresetTransfer::start_task(std::function<void()> task) {
@@ -157,8 +162,11 @@ void CoresetTransfer::plan_batches(std::size_t region, const std::set<std::strin
   RowCache& cache = download.cache.emplace(
       download.client.get_region().name(), request_.plan.dimension,
       std::set(std::from_range, request_.regions[region].slices | std::views::transform(&SliceSummary::digest)));
+  JobContext& context = operation_.dependencies.context;
+  if (!missing_parts.empty()) cache.add_job(context, request_.attempt);
+  if (request_.provisional != nullptr) request_.provisional->downloads_[region].header_task.get();
+  if (request_.attempt == 0) download.has_provisional_rows = cache.add_attempt(context, kProvisionalAttempt);
   if (missing_parts.empty()) return;
-  cache.add_job(operation_.dependencies.context, request_.attempt);
   for (const auto& job : cached_jobs_) cache.add_job(*job, kMaxAttemptCount);
 }
 
@@ -170,11 +178,37 @@ void CoresetTransfer::check_free_space(std::size_t new_header_count) const {
       estimate_result_bytes(request_.plan, row_count * row_bytes, new_header_count));
 }
 
+// The anchors are a request of their own, so that they cross the link while the relay trains the row model.
+proto::RegionHeader CoresetTransfer::fetch_header(std::size_t region) const {
+  const RegionDownload& download = downloads_[region];
+  proto::RegionHeader header;
+  std::optional<proto::EncodedAnchors> anchors;
+  const auto call_relay = [&](proto::Empty* (proto::RelayRequest::*set_operation)()) {
+    proto::RelayRequest request = make_request(region);
+    (request.*set_operation)();
+    return download.client.call_relay("coreset", request, download.log_size);
+  };
+  run_concurrently(operation_.dependencies.runtime, 2, 2, [&](std::size_t index) {
+    operation_.run_task([&] {
+      if (index == 0) {
+        header = parse_message<proto::RegionHeader>(call_relay(&proto::RelayRequest::mutable_header));
+        return;
+      }
+      if (download.has_provisional_rows)
+        anchors = load_provisional_anchors(operation_.dependencies.context, download.client.get_region().name());
+      if (!anchors)
+        anchors = parse_message<proto::EncodedAnchors>(call_relay(&proto::RelayRequest::mutable_anchor_points));
+    });
+  });
+  *header.mutable_anchors() = std::move(anchors).value();
+  return header;
+}
+
 void CoresetTransfer::download_header(std::size_t region, bool is_stored) {
   RegionDownload& download = downloads_[region];
   const std::string& name = download.client.get_region().name();
   if (!download.header) {
-    proto::RegionHeader header = fetch_header(operation_, download.client, download.log_size);
+    proto::RegionHeader header = fetch_header(region);
     *header.mutable_initial_centers() = *request_.regions[region].initial_centers;
     download.keys = make_keys(name, request_.regions[region], download.header.emplace(header.SerializeAsString()));
   }
@@ -184,6 +218,7 @@ void CoresetTransfer::download_header(std::size_t region, bool is_stored) {
   std::map<std::string, std::string_view> blobs{{get_index_key(request_.attempt, name), index}};
   if (!is_stored) blobs[header_key] = header;
   operation_.dependencies.context.store_blobs(blobs);
+  if (is_provisional()) return finish_download(0);
   download.codec = decoded_parts_.decode_header(header_key, header);
 }
 
@@ -228,13 +263,24 @@ void CoresetTransfer::wait_for_batch(std::size_t region, std::size_t batch_index
   if (!batch.is_complete) download.stream_tasks[batch_index % kStreamCount].get();
 }
 
+void CoresetTransfer::wait_for_overlapping_parts(const PartLocation& part) const {
+  for (const PartLocation& other : parts_) {
+    if (other.region == part.region && other.slice == part.slice && other.range.overlaps(part.range) &&
+        other.batch_index)
+      wait_for_batch(other.region, *other.batch_index);
+  }
+}
+
 void CoresetTransfer::download_batch(std::size_t region, std::size_t batch_index) {
   const RegionDownload& download = downloads_[region];
   if (batch_index >= kFirstStreamCount) download.header_task.get();
   const RegionCoresetRequest& request = request_.regions[region];
   const std::span<const PartLocation* const> parts = download.batches[batch_index];
   std::vector<RowCache::Query> queries;
-  for (const PartLocation* part : parts) queries.push_back({request.slices[part->slice].digest, part->range});
+  for (const PartLocation* part : parts) {
+    queries.push_back({request.slices[part->slice].digest, part->range});
+    if (request_.provisional != nullptr) request_.provisional->wait_for_overlapping_parts(*part);
+  }
   // The cached rows of a changed slice are candidates for every missing part of their range.
   const std::vector<double> shares = list_slice_shares(request.slices);
   double share = 0;
@@ -256,16 +302,13 @@ void CoresetTransfer::download_parts(std::span<const PartLocation* const> parts,
   const bool is_eager =
       request_.regions[region].inherited_header != nullptr && download.batches.size() < kStreamCount &&
       parts.front()->range.first_fraction < list_warm_ranges(get_row_count(), request_.plan.k).back().end_fraction;
-  PartFetch fetch{download.client,
-                  download.log_size,
-                  is_eager ? CallPriority::kEagerBulk : CallPriority::kBulk,
+  PartFetch fetch{download.client, download.log_size, is_eager ? CallPriority::kEagerBulk : CallPriority::kBulk,
                   // The header has 0. Batches start concurrently, and the solver needs the earliest ones first.
-                  static_cast<std::uint32_t>(1 + parts.front()->batch_index.value_or(0)),
-                  {},
+                  static_cast<std::uint32_t>(1 + parts.front()->batch_index.value_or(0)), make_request(region),
                   [&] -> const PartCodec& { return get_codec(region); }};
   const std::size_t slice_part_count = get_part_count(request_.regions[region].plan.layout());
   for (const PartLocation* part : parts)
-    fetch.part_numbers.push_back(part->slice * slice_part_count + part->part_index);
+    fetch.request.mutable_parts()->add_part_numbers(part->slice * slice_part_count + part->part_index);
   std::vector<std::string> values;
   for (const proto::EncodedPart& encoded : fetch_parts(fetch, cached)) values.push_back(encoded.SerializeAsString());
   std::map<std::string, std::string_view> blobs;
@@ -275,8 +318,10 @@ void CoresetTransfer::download_parts(std::span<const PartLocation* const> parts,
 }
 
 void CoresetTransfer::finish_download(std::size_t part_count) {
+  const bool is_last = --open_download_count_ == 0;
+  if (is_provisional()) return;
   operation_.progress.advance_transfer(static_cast<double>(part_count) / static_cast<double>(parts_.size()));
-  if (--open_download_count_ == 0) operation_.progress.finish_step("coreset");
+  if (is_last) operation_.progress.finish_step("coreset");
 }
 
 std::uint64_t CoresetTransfer::get_row_count() const {
@@ -378,13 +423,16 @@ DeliveredError CoresetTransfer::get_delivered_error() const {
 }
 
 void CoresetTransfer::wait_for_parts() const {
+  if (request_.provisional != nullptr) request_.provisional->wait_for_parts();
   for (const RegionDownload& download : downloads_) {
-    download.totals_task.get();
+    (is_provisional() ? download.header_task : download.totals_task).get();
     for (const auto& task : download.stream_tasks) task.get();
   }
 }
 
 proto::Reuse CoresetTransfer::count_reused_rows() const {
+  // Only a job without cached jobs sends provisional rows.
+  if (std::ranges::any_of(downloads_, &RegionDownload::has_provisional_rows)) return {};
   for (const PartLocation& part : parts_) {
     if (!reuses_.lock()->contains(&part)) std::ignore = read_attributes(part);
   }

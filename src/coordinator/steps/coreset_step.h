@@ -29,12 +29,17 @@ struct RegionCoresetRequest {
   const proto::EncodedAnchors* initial_centers = nullptr;
 };
 
+class CoresetTransfer;
+
 struct CoresetRequest {
   JobPlan plan;
+  // With kProvisionalAttempt, the regions' slices are their first ones, and the parts are only stored.
   int attempt = 0;
   std::vector<RegionCoresetRequest> regions;
   std::vector<double> stratum_factors;
   bool can_reuse_rows = false;  // See JobSources.
+  // If set, it has the same regions, and may still be running.
+  const CoresetTransfer* provisional = nullptr;
 };
 
 struct PartLocation {
@@ -94,11 +99,15 @@ class CoresetTransfer final : public CoresetSampler {
     proto::CoresetOutcome outcome;
     std::optional<RegionWeights> weights;
     std::optional<RowCache> cache;
+    bool has_provisional_rows = false;  // In `cache`.
     std::vector<std::vector<const PartLocation*>> batches;
     std::deque<BatchProgress> batch_progress;
     std::vector<std::shared_future<void>> stream_tasks;  // Each downloads every kStreamCount-th batch.
   };
 
+  [[nodiscard]] bool is_provisional() const { return request_.attempt == kProvisionalAttempt; }
+  // Returns a request without an operation.
+  [[nodiscard]] proto::RelayRequest make_request(std::size_t region) const;
   std::shared_future<void> start_task(std::function<void()> task);
   void join_tasks();
   void list_region_parts(std::size_t region);
@@ -106,10 +115,13 @@ class CoresetTransfer final : public CoresetSampler {
   std::set<std::string> link_blobs();
   void plan_batches(std::size_t region, const std::set<std::string>& stored_keys);
   void check_free_space(std::size_t new_header_count) const;
+  [[nodiscard]] proto::RegionHeader fetch_header(std::size_t region) const;
   void download_header(std::size_t region, bool is_stored);
   void download_totals(std::size_t region);
   void download_stream(std::size_t region, std::size_t stream_index);
   void wait_for_batch(std::size_t region, std::size_t batch_index) const;
+  // Waits for the parts that may share rows with `part`, which is of a later transfer.
+  void wait_for_overlapping_parts(const PartLocation& part) const;
   void download_batch(std::size_t region, std::size_t batch_index);
   void download_parts(std::span<const PartLocation* const> parts, const RowCache::CachedParts& cached) const;
   // Returns the rows of load(blobs, key, codec), a shared pointer to a DecodedPart.

@@ -73,7 +73,7 @@ proto::JobResult cluster_rows(JobOperation& operation, RegionClients& regions, s
   proto::JobSetup job = setups.front().job();
   DecodedParts decoded_parts(operation.dependencies.runtime);
   if (sources.plan_source != nullptr && sources.can_reuse_rows) decoded_parts.start_prefetch(*sources.plan_source);
-  ReservoirSteps steps(operation, regions, setups);
+  ReservoirSteps steps(operation, regions, setups, decoded_parts);
   InitialCenters initial_centers;
   const ReservoirSteps::GetCenters get_initial_centers = [&](const MeasureOutcome& rows) {
     const proto::RowTransform& units = rows.index_plan.transform();

@@ -7,9 +7,8 @@
 namespace coreset {
 
 std::vector<proto::EncodedPart> fetch_parts(const PartFetch& fetch, const RowCache::CachedParts& cached) {
-  proto::RelayRequest request;
+  proto::RelayRequest request = fetch.request;
   proto::PartsRequest& parts_request = *request.mutable_parts();
-  parts_request.mutable_part_numbers()->Assign(fetch.part_numbers.begin(), fetch.part_numbers.end());
   for (const proto::EncodedPart& part : cached.parts) parts_request.add_cached_parts()->set_digest(part.digest());
   const auto call_relay = [&] {
     auto reply = parse_message<proto::PartsReply>(
@@ -17,7 +16,8 @@ std::vector<proto::EncodedPart> fetch_parts(const PartFetch& fetch, const RowCac
     const bool may_lack_hashes = !cached.parts.empty() && parts_request.cached_parts(0).hashes().empty();
     check_argument(
         reply.parts_size() == parts_request.part_numbers_size() || (reply.parts().empty() && may_lack_hashes),
-        "cannot use a relay's reply: part_count={}, expected {}", reply.parts_size(), fetch.part_numbers.size());
+        "cannot use a relay's reply: part_count={}, expected {}", reply.parts_size(),
+        parts_request.part_numbers_size());
     return reply;
   };
   proto::PartsReply reply = call_relay();

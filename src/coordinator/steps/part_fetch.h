@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <functional>
 #include <vector>
 
@@ -13,8 +14,8 @@ struct PartFetch {
   RegionClient& client;
   std::size_t log_size = 0;
   CallPriority priority = CallPriority::kBulk;
-  std::uint32_t sequence_number = 0;        // See RegionClient::call_relay.
-  std::vector<std::uint32_t> part_numbers;  // See proto::PartsRequest.
+  std::uint32_t sequence_number = 0;  // See RegionClient::call_relay.
+  proto::RelayRequest request;        // For parts, without cached ones.
   // Waits for the region's header.
   std::function<const PartCodec&()> get_codec;
 };

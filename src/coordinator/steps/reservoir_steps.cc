@@ -16,6 +16,7 @@
 #include "base/matrix_operations.h"
 #include "base/message.h"
 #include "coordinator/results/stored_parts.h"
+#include "coordinator/steps/provisional_step.h"
 
 namespace coreset {
 namespace {
@@ -26,6 +27,10 @@ constexpr std::uint32_t kPlanFormatVersion = 2;
 // again.
 constexpr std::size_t kMaxCenterSizeRatio = 4;
 constexpr int kMaxCenterEntryCount = 64;
+
+std::string make_checkpoint_key(std::string_view step, std::size_t call_index) {
+  return fmt::format("{}/{}", step, call_index);
+}
 
 proto::StoredPlan load_plan(const SourceJob& source) {
   std::optional<std::string> blob;
@@ -42,8 +47,12 @@ proto::StoredPlan load_plan(const SourceJob& source) {
 }  // namespace
 
 ReservoirSteps::ReservoirSteps(JobOperation& operation, const RegionClients& regions,
-                               std::span<const proto::RegionSetup> setups)
-    : operation_(operation), regions_(regions), setups_(setups), job_(setups.front().job()) {
+                               std::span<const proto::RegionSetup> setups, DecodedParts& decoded_parts)
+    : operation_(operation),
+      regions_(regions),
+      setups_(setups),
+      job_(setups.front().job()),
+      decoded_parts_(decoded_parts) {
   for (const auto [region, setup] : std::views::zip(regions, setups)) {
     RegionPartitions& partitions = partitions_.emplace_back(std::string(region->get_region().name()));
     for (const proto::SiteVersion& version : setup.versions())
@@ -216,8 +225,16 @@ void ReservoirSteps::prepare_reservoirs(std::span<const RegionSlices> slices, st
     *entry.mutable_slices() = region_slices.list;
     region->append_entry(entry);
   }
+  if (origin_.is_inherited()) return;
   // New anchors start from the centers.
-  if (!origin_.is_inherited()) send_initial_centers(mean_cost);
+  send_initial_centers(mean_cost);
+  // The row cache has the rows of an abandoned plan, and of a provisional coreset that an earlier leader has sent.
+  if (!origin_.renewal_reason().empty() ||
+      operation_.dependencies.context.load_blob(make_checkpoint_key("sample", call_count_)))
+    return;
+  operation_.progress.start_step("sample");
+  provisional_transfer_ = start_provisional_transfer(operation_, regions_, decoded_parts_,
+                                                     {job_, slices, row_counts, get_anchor_predictions()});
 }
 
 std::vector<std::string> ReservoirSteps::call_regions(std::span<const proto::SamplingRequest> requests) {
@@ -226,7 +243,7 @@ std::vector<std::string> ReservoirSteps::call_regions(std::span<const proto::Sam
   if (includes_measure) operation_.progress.start_step("measure");
   operation_.progress.start_step(step);
   std::vector<std::string> payloads = coreset::call_regions(
-      operation_, regions_, step, fmt::format("{}/{}", step, call_count_++), [&](std::size_t region) {
+      operation_, regions_, step, make_checkpoint_key(step, call_count_++), [&](std::size_t region) {
         proto::RelayRequest request;
         *request.mutable_sampling() = requests[region];
         return request;

@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <functional>
+#include <memory>
 #include <optional>
 #include <span>
 #include <string>
@@ -11,6 +12,7 @@
 #include "algorithm/solver/refined_centers.h"
 #include "base/matrix.h"
 #include "coordinator/relay_client/region_client.h"
+#include "coordinator/steps/coreset_step.h"
 #include "proto/refinement.pb.h"
 
 namespace coreset {
@@ -22,7 +24,8 @@ class ReservoirSteps final : private RegionChannel {
 
   // `setups` has one entry, with at least one site, for each of `regions`, whose logs are empty. The arguments must
   // outlive the object.
-  ReservoirSteps(JobOperation& operation, const RegionClients& regions, std::span<const proto::RegionSetup> setups);
+  ReservoirSteps(JobOperation& operation, const RegionClients& regions, std::span<const proto::RegionSetup> setups,
+                 DecodedParts& decoded_parts);
 
   // Uses the plan of `sources.plan_source` if it fits the rows, and otherwise makes one. `get_initial_centers` returns
   // the scaled centers of the warm start in the units of its argument, or none.
@@ -55,6 +58,9 @@ class ReservoirSteps final : private RegionChannel {
   // Returns the encoded initial centers, unless the plan is inherited.
   [[nodiscard]] const proto::EncodedAnchors& get_anchor_predictions() const;
 
+  // Returns null unless the job has started one. See provisional_step.h.
+  [[nodiscard]] const CoresetTransfer* get_provisional_transfer() const { return provisional_transfer_.get(); }
+
  private:
   [[nodiscard]] std::vector<std::size_t> list_site_counts() const override;
   void append_entry(const proto::SamplingEntry& entry) override;
@@ -73,6 +79,7 @@ class ReservoirSteps final : private RegionChannel {
   const RegionClients& regions_;
   std::span<const proto::RegionSetup> setups_;
   const proto::JobSetup& job_;
+  DecodedParts& decoded_parts_;
   std::vector<RegionPartitions> partitions_;
   std::size_t call_count_ = 0;
   std::optional<MeasureOutcome> measured_;
@@ -81,6 +88,7 @@ class ReservoirSteps final : private RegionChannel {
   Float64MatrixView initial_centers_;
   std::vector<proto::EncodedAnchors> center_differences_;
   Matrix shared_centers_;
+  std::unique_ptr<CoresetTransfer> provisional_transfer_;
 };
 
 }  // namespace coreset

@@ -29,7 +29,8 @@ class CoresetPlanner {
       : regions_(regions),
         request_{.plan = JobPlan(inputs.job),
                  .stratum_factors = list_stratum_factors(reservoirs.cell_factors),
-                 .can_reuse_rows = inputs.sources.can_reuse_rows} {
+                 .can_reuse_rows = inputs.sources.can_reuse_rows,
+                 .provisional = inputs.reservoir_steps.get_provisional_transfer()} {
     proto::RelayLogEntry entry;
     *entry.mutable_cell_factors() = reservoirs.cell_factors;
     for (std::size_t region = 0; region < regions.size(); ++region) {

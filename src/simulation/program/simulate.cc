@@ -10,11 +10,13 @@ int main(int argument_count, char** arguments) {
   coreset::MomentFault moment_fault = coreset::MomentFault::kNone;
   bool runs_nights = false;
   bool runs_chains = false;
+  bool is_partitioned = false;
   bool prints_trace = false;
   app.add_option("first_seed", first_seed, "The first seed")->required();
   app.add_option("--seed-count", seed_count, "The number of consecutive seeds")->capture_default_str();
   app.add_flag("--nights", runs_nights, "Run sequences of nights instead of single jobs");
   app.add_flag("--chains", runs_chains, "Run chains of nights that inherit a plan");
+  app.add_flag("--partitioned", is_partitioned, "Run single jobs that send a provisional coreset");
   app.add_flag("--trace", prints_trace, "Print every call and fault with its virtual time");
   app.add_option("--moment-fault", moment_fault, "Alter the relays' costs, so that the estimated error exceeds epsilon")
       ->transform(CLI::CheckedTransformer(std::map<std::string, coreset::MomentFault>{
@@ -27,7 +29,9 @@ int main(int argument_count, char** arguments) {
   for (std::uint64_t seed = first_seed; seed - first_seed < seed_count; ++seed) {
     const coreset::SimulationReport report = runs_chains   ? coreset::run_chain_simulation(seed, prints_trace)
                                              : runs_nights ? coreset::run_night_simulation(seed, prints_trace)
-                                                           : coreset::run_simulation(seed, moment_fault, prints_trace);
+                                             : is_partitioned
+                                                 ? coreset::run_partitioned_simulation(seed, prints_trace)
+                                                 : coreset::run_simulation(seed, moment_fault, prints_trace);
     for (const std::string& violation : report.violations) fmt::print("seed={}: {}\n", seed, violation);
     for (const auto& [name, count] : report.events) events[name] += count;
     failed_seed_count += report.violations.empty() ? 0 : 1;

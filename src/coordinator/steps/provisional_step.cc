@@ -1,0 +1,89 @@
+#include "coordinator/steps/provisional_step.h"
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+#include <ranges>
+
+#include "base/message.h"
+
+namespace coreset {
+namespace {
+
+// A relay fetches the other slices and trains the final row model in about this share of a thin link's time.
+constexpr double kPreferredShare = 0.2;
+// The byte budget's margin covers this share of the coreset, even if the final plan can use none of its rows.
+constexpr double kMaxShare = 0.25;
+// Of a region's reservoir, in requests for parts. A smaller one is fetched within the added round trip.
+constexpr double kMinBatchCount = 8;
+// A row's attributes cross the link twice, which must be small beside its values.
+constexpr std::size_t kMinDimension = 64;
+
+// Returns the most slices that have kPreferredShare of the weight, and at least one.
+std::span<const SliceSummary> choose_first_slices(std::span<const SliceSummary> slices) {
+  std::vector<double> shares = list_slice_shares(slices);
+  std::inclusive_scan(shares.begin(), shares.end(), shares.begin());
+  return slices.first(std::max(1Z, std::ranges::upper_bound(shares, kPreferredShare) - shares.begin()));
+}
+
+double sum_weights(std::span<const SliceSummary> slices) {
+  return std::ranges::fold_left(slices | std::views::transform(&SliceSummary::weight), 0.0, std::plus());
+}
+
+// Returns each region's share in its first slices, or nothing if the job has no use for a provisional coreset.
+std::vector<double> list_first_shares(const JobPlan& plan, const RegionClients& regions,
+                                      const ProvisionalInputs& inputs) {
+  std::vector<double> shares;
+  double first_row_count = 0;
+  double total_row_count = 0;
+  bool has_long_transfer = false;
+  for (const auto [region, slices, row_count] : std::views::zip(regions, inputs.slices, inputs.reservoir_row_counts)) {
+    shares.push_back(sum_weights(choose_first_slices(slices.summaries)) / sum_weights(slices.summaries));
+    first_row_count += shares.back() * row_count;
+    total_row_count += row_count;
+    has_long_transfer |=
+        !region->get_region().is_local() && row_count >= kMinBatchCount * static_cast<double>(plan.part_row_count);
+  }
+  const bool is_useful =
+      has_long_transfer && plan.dimension >= kMinDimension && first_row_count <= kMaxShare * total_row_count;
+  return is_useful ? shares : std::vector<double>();
+}
+
+}  // namespace
+
+std::unique_ptr<CoresetTransfer> start_provisional_transfer(JobOperation& operation, const RegionClients& regions,
+                                                            DecodedParts& decoded_parts,
+                                                            const ProvisionalInputs& inputs) {
+  CoresetRequest request{.plan = JobPlan(inputs.job), .attempt = kProvisionalAttempt};
+  const std::vector<double> shares = list_first_shares(request.plan, regions, inputs);
+  // Earlier jobs usually have most rows of all slices.
+  if (shares.empty() || !operation.dependencies.context.open_cached_jobs().empty()) return nullptr;
+  for (const RegionSlices& slices : inputs.slices) {
+    request.regions.push_back({.slices = {std::from_range, choose_first_slices(slices.summaries)},
+                               .initial_centers = &inputs.anchor_predictions});
+  }
+
+  const auto make_request = [&](std::size_t region) {
+    proto::RelayRequest relay_request;
+    relay_request.mutable_provisional()->set_slice_count(request.regions[region].slices.size());
+    relay_request.mutable_anchors();
+    return relay_request;
+  };
+  const std::vector summaries(std::from_range, call_regions(operation, regions, "sample", "", make_request) |
+                                                   std::views::transform(parse_message<proto::AnchorSummary>));
+  if (std::ranges::any_of(summaries, [](const proto::AnchorSummary& summary) { return summary.cost() == 0; }))
+    return nullptr;
+
+  const std::vector<proto::CoresetPlan> plans = plan_coreset(request.plan, summaries, sum_anchor_costs(summaries));
+  for (auto [region, plan, slices, share] : std::views::zip(request.regions, plans, inputs.slices, shares)) {
+    region.plan = plan;
+    *region.plan.mutable_layout() = choose_layout(request.plan, plan, list_slice_shares(slices.summaries));
+    region.plan.set_explained_share(merge_explained_shares(summaries));
+    region.plan.set_expected_row_count(std::llround(share * static_cast<double>(plan.expected_row_count())));
+    region.plan.set_expected_priority_row_count(
+        std::llround(share * static_cast<double>(plan.expected_priority_row_count())));
+  }
+  return std::make_unique<CoresetTransfer>(operation, regions, decoded_parts, std::move(request));
+}
+
+}  // namespace coreset
