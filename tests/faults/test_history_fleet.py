@@ -5,8 +5,9 @@ import numpy as np
 from history.api import wait_until
 from history.catalog.record import Record
 from history.fleet.batches import SITES, Batch, list_batches, make_partition_key
+from history.fleet.change_client import NOT_FOUND_STATUS
 from history.fleet.measurements import make_rows, measure_coreset
-from history.fleet.rules import MAX_ROW_DISTANCE, check_fleet_record
+from history.fleet.rules import MAX_ROW_DISTANCE, check_fleet_record, is_exit_status_justified
 from history.fleet.run import HISTORY_NAME, FleetOptions, open_fleet_run
 from history.operations import read_operations
 
@@ -133,6 +134,22 @@ def test_history_keeps_every_promise_and_checker_finds_each_edit(tmp_path):
         if expected_rule not in (rules := {violation.rule for violation in check_fleet_record(record).violations}):
             missed.append((index, expected_rule, rules))
     assert missed == []
+
+
+def test_audit_accepts_a_missing_dataset_only_if_no_cancelled_ingest_has_committed(tmp_path):
+    with open_fleet_run(FleetOptions(dataset_count=0), tmp_path) as run:
+        for site in SITES:
+            run.cluster.stop_node(site)
+        run.cancellations.cancel_ingest()
+        run.cancellations.list_and_delete_dataset()
+        for site in SITES:
+            run.cluster.resume_node(site)
+    record = Record(read_operations([tmp_path / HISTORY_NAME]))
+    deletion = record.get_operations("command", action="delete")[-1]
+    assert deletion.result["exit_status"] == NOT_FOUND_STATUS
+    assert is_exit_status_justified(record, deletion)
+    record.get_operations("cancellation_listing")[0].result["sites"]["1"] = [SITE]
+    assert not is_exit_status_justified(record, deletion)
 
 
 def test_measurements_detect_rows_of_another_batch():

@@ -7,7 +7,7 @@ import numpy as np
 
 from history.api import ApiClient
 from history.fleet.batches import SITES
-from history.fleet.change_client import FLEET_OPTIONS, CommandRunner
+from history.fleet.change_client import FLEET_OPTIONS, NOT_FOUND_STATUS, CommandRunner
 
 DATASET = "cancellations"
 MEAN_DELAY_SECONDS = 0.3  # About the duration of an ingest without a fault.
@@ -51,5 +51,5 @@ class CancellationClient:
             for site in api.call("GET", f"/v1/datasets/{DATASET}/partitions").parse_json().get("sites", ()):
                 for partition in site["partitions"]:
                     result["sites"].setdefault(partition["name"], []).append(site["site"])
-        if self._operation_count:
-            self._runner.run_until_success("delete", ["dataset", "delete", "--dataset", DATASET])
+        # The dataset does not exist unless an ingest has reached the catalog before its cancellation.
+        self._runner.run_until_success("delete", ["dataset", "delete", "--dataset", DATASET], (0, NOT_FOUND_STATUS))

@@ -18,6 +18,7 @@ from history.programs import try_command
 SITE_TIMEOUT_SECONDS = 60  # Far above the duration of any fault.
 FLEET_OPTIONS = ("--all-sites", "--site-timeout-seconds", SITE_TIMEOUT_SECONDS)
 DEAD_NODE_SECONDS = 3
+INVALID_STATUS, FULL_DISK_STATUS, UNAVAILABLE_STATUS, NOT_FOUND_STATUS, CONFLICT_STATUS = 2, 4, 5, 7, 8
 
 
 class CommandRunner:
@@ -43,14 +44,14 @@ class CommandRunner:
             result |= try_command(*words, "--config", self.config_path, kill_after_seconds=kill_after_seconds)
         return result
 
-    def run_until_success(self, action: str, arguments: Sequence[object]) -> Json:
+    def run_until_success(self, action: str, arguments: Sequence[object], final_statuses: Sequence[int] = (0,)) -> Json:
         def try_once() -> Json | None:
             should_kill = self._random.random() < self._kill_probability
             result = self.run_once(action, arguments, self._random.uniform(0, 0.5) if should_kill else None)
             time.sleep(0.3 * (result["exit_status"] > 0))
-            return None if result["exit_status"] else result
+            return result if result["exit_status"] in final_statuses else None
 
-        output: Json = wait_until(try_once, f"exit_status=0 of arguments={arguments}")["output"]
+        output: Json = wait_until(try_once, f"an exit_status in {final_statuses} of arguments={arguments}")["output"]
         return output
 
 

@@ -17,12 +17,19 @@ from history.fleet.batches import (
     make_partition_key,
     parse_partition,
 )
+from history.fleet.cancellation_client import DATASET as CANCELLATION_DATASET
+from history.fleet.change_client import (
+    CONFLICT_STATUS,
+    FULL_DISK_STATUS,
+    INVALID_STATUS,
+    NOT_FOUND_STATUS,
+    UNAVAILABLE_STATUS,
+)
 from history.fleet.job_client import EPSILON
 from history.operations import Json, Operation, Verdict, Violation
 
 MAX_ROW_DISTANCE = 0.55 * math.sqrt(DIMENSION)  # Above the encodings' noise, and below the distance of two rows.
 FAULT_EFFECT_SECONDS = 15  # For how long after a fault's end a request may still fail.
-INVALID_STATUS, FULL_DISK_STATUS, UNAVAILABLE_STATUS, NOT_FOUND_STATUS, CONFLICT_STATUS = 2, 4, 5, 7, 8
 
 
 def describe_operation(operation: Operation) -> str:
@@ -195,6 +202,8 @@ def is_exit_status_justified(record: Record, operation: Operation) -> bool:
         )
     if status == NOT_FOUND_STATUS and operation.kind == "export":  # The job is lost.
         return has_job_store_restore(record, operation.start, operation.end)
+    if status == NOT_FOUND_STATUS and action == "delete" and operation.arguments["dataset"] == CANCELLATION_DATASET:
+        return not any(listing.result["sites"] for listing in record.get_operations("cancellation_listing"))
     if status == CONFLICT_STATUS and "another command named" in operation.result["stderr"]:
         commands = record.get_operations("command", dataset=operation.arguments["dataset"])
         # The operation of a killed command continues for an unknown time.
