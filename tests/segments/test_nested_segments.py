@@ -97,16 +97,31 @@ def test_requests_that_would_label_by_the_nearest_center_are_refused(fleet):
             submit_job()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a warm job's unmoved centers count as their rows' means")
-def test_cost_holds_a_small_epsilon_after_a_slow_drift(fleet):
+@pytest.mark.parametrize("metric", ["euclidean", "cosine"])
+def test_cost_holds_a_small_epsilon_after_a_slow_drift(fleet, metric):
     random = np.random.default_rng(0)
     means = random.normal(size=(32, 32))
     options = {"dataset": "drifting", "epsilon": 0.01, "series": "nightly", "allow_empty_sites": True}
     for day in range(3):
         rows = ((random.choice(means, 100_000) + random.normal(size=(100_000, 32))) * 1.01**day).astype(np.float32)
         fleet.ingest_rows(fleet.A, rows, dataset="drifting", replace=True)
-        job_id = fleet.run_job(32, **options)["job_id"]
-    nested = nest_segments(fleet, job_id, 3)
-    labels = compute_squared_distances(rows, fleet.client.fetch_centers(job_id)).argmin(axis=1)
-    centers = fleet.client.fetch_centers(nested["job_id"])[np.array(nested["parent_ids"])[labels]]
-    assert nested["estimated_cost"] == pytest.approx(np.square(rows - centers).sum(), rel=0.01)
+        job = fleet.run_job(32, metric=metric, **options)
+    assert job["solver"]["is_warm_start_kept"]
+    if metric == "cosine":
+        rows /= np.linalg.norm(rows, axis=1, keepdims=True)
+    labels = compute_squared_distances(rows, fleet.client.fetch_centers(job["job_id"])).argmin(axis=1)
+    for k in (32, 3):
+        job = nest_segments(fleet, job["job_id"], k)
+        labels = np.array(job["parent_ids"])[labels]
+        cost = np.square(rows - fleet.client.fetch_centers(job["job_id"])[labels]).sum()
+        assert job["estimated_cost"] == pytest.approx(cost / (2 if metric == "cosine" else 1), rel=0.01)
+
+
+def test_cost_of_tight_clusters_far_from_each_other_holds_after_a_warm_start(fleet):
+    random = np.random.default_rng(0)
+    rows = random.choice(1e5 * random.normal(size=(8, 4)), 20_000) + random.normal(size=(20_000, 4))
+    for row_count in (19_000, 20_000):
+        fleet.ingest_rows(fleet.A, rows[:row_count], dataset="tight", replace=True)
+        job = fleet.run_job(8, dataset="tight", series="nightly", allow_empty_sites=True)
+    assert job["solver"]["is_warm_start_kept"]
+    assert nest_segments(fleet, job["job_id"], 8)["estimated_cost"] == pytest.approx(job["estimated_cost"], rel=0.01)

@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "algorithm/clusters/center_arithmetic.h"
+#include "algorithm/clusters/cluster_moments.h"
 #include "algorithm/segments/labeling.h"
 #include "base/matrix_operations.h"
 #include "base/parallel.h"
@@ -54,7 +55,20 @@ std::vector<double> estimate_mean_lengths(WeightedView rows, Float64MatrixView c
   return lengths;
 }
 
-NestedSegments merge_segments(Float64MatrixView centers, std::span<const double> sizes,
+Float64Matrix compute_segment_means(WeightedView rows, Float64MatrixView centers, bool is_cosine, double distortion) {
+  Float64Matrix means =
+      compute_cluster_moments(rows.points, rows.weights, find_nearest_centers(rows.points, centers), centers).means;
+  for (std::size_t segment = 0; segment < centers.row_count; ++segment) {
+    const std::span<const double> center = centers.get_row(segment);
+    const std::span<double> mean = means.get_row(segment);
+    if (is_cosine) normalize_center(mean);
+    if (const double norm = compute_norm(center); compute_float64_cost(mean, center) <= distortion * norm * norm)
+      std::ranges::copy(center, mean.begin());
+  }
+  return means;
+}
+
+NestedSegments merge_segments(Float64MatrixView centers, Float64MatrixView means, std::span<const double> sizes,
                               std::span<const double> mean_lengths, const RowSolverOptions& options) {
   const double min_weight = kEmptySegmentShare * std::ranges::max(sizes);
   // A segment's rows sum to its center times this.
@@ -62,7 +76,7 @@ NestedSegments merge_segments(Float64MatrixView centers, std::span<const double>
   for (auto [mass, length] : std::views::zip(masses, mean_lengths)) mass *= length;
   std::vector<double> weights = masses;
   for (double& weight : weights) weight = weight > 0 ? weight : min_weight;
-  NestedSegments nested{choose_parents(centers, solve_rows({convert_matrix<float>(centers), weights}, options))};
+  NestedSegments nested{choose_parents(means, solve_rows({convert_matrix<float>(means), weights}, options))};
 
   const std::size_t parent_count = std::ranges::max(nested.parent_ids) + 1;
   nested.centers = Float64Matrix(parent_count, centers.dimension);
@@ -72,9 +86,9 @@ NestedSegments merge_segments(Float64MatrixView centers, std::span<const double>
   for (const auto [child, parent] : std::views::enumerate(nested.parent_ids)) {
     nested.sizes[parent] += sizes[child];
     parent_weights[parent] += weights[child];
-    // A running mean, so that the parent of one child has exactly its center.
+    // A running mean, so that the parent of one child has exactly its mean.
     const double share = weights[child] / parent_weights[parent];
-    for (auto [mean, value] : std::views::zip(nested.centers.get_row(parent), centers.get_row(child)))
+    for (auto [mean, value] : std::views::zip(nested.centers.get_row(parent), means.get_row(child)))
       mean += share * (value - mean);
   }
   for (std::size_t parent = 0; options.is_cosine && parent < parent_count; ++parent) {
@@ -82,8 +96,10 @@ NestedSegments merge_segments(Float64MatrixView centers, std::span<const double>
     nested.mean_lengths.push_back(nested.sizes[parent] > 0 ? sum_length / nested.sizes[parent] : 1);
     normalize_center(nested.centers.get_row(parent));
   }
-  for (const auto [child, parent] : std::views::enumerate(nested.parent_ids))
-    nested.cost += masses[child] * compute_float64_cost(centers.get_row(child), nested.centers.get_row(parent));
+  for (const auto [child, parent] : std::views::enumerate(nested.parent_ids)) {
+    nested.cost += masses[child] * (compute_float64_cost(means.get_row(child), nested.centers.get_row(parent)) -
+                                    compute_float64_cost(means.get_row(child), centers.get_row(child)));
+  }
   return nested;
 }
 

@@ -27,9 +27,15 @@ struct NestedSegments {
 [[nodiscard]] std::vector<double> estimate_mean_lengths(WeightedView rows, Float64MatrixView centers,
                                                         std::span<const double> sizes, double cosine_cost);
 
-// Groups the segments with `centers` and `sizes` into at most options.k. A size may be 0. `mean_lengths` is empty
-// unless options.is_cosine. Deterministic.
-[[nodiscard]] NestedSegments merge_segments(Float64MatrixView centers, std::span<const double> sizes,
-                                            std::span<const double> mean_lengths, const RowSolverOptions& options);
+// Returns the mean of each segment's `rows`, or under cosine distance its direction. A center stays if it is within
+// `distortion` times its squared length of that, since the rows are rounded by as much.
+[[nodiscard]] Float64Matrix compute_segment_means(WeightedView rows, Float64MatrixView centers, bool is_cosine,
+                                                  double distortion);
+
+// Groups the segments with `centers`, `means` and `sizes` into at most options.k. A size may be 0. `mean_lengths` is
+// empty unless options.is_cosine. Deterministic.
+[[nodiscard]] NestedSegments merge_segments(Float64MatrixView centers, Float64MatrixView means,
+                                            std::span<const double> sizes, std::span<const double> mean_lengths,
+                                            const RowSolverOptions& options);
 
 }  // namespace coreset

@@ -35,6 +35,8 @@ constexpr std::size_t kDriftRowsPerCenter = 16;
 constexpr double kMaxConstantDeviation = 0.01;
 // Most standardized rows have a length within this factor of the root of their mean squared length.
 constexpr double kLengthRange = 4;
+// The greatest squared error of rounding to float32, over the squared value.
+constexpr double kMaxFloat32Distortion = 0x1p-48;
 
 // A stored coreset, scaled for the solver.
 class ScaledCoreset final : public CoresetSampler {
@@ -298,7 +300,15 @@ proto::JobResult nest_segments(JobOperation& operation, const proto::JobSetup& j
                                          scale_centers(source.centers, coreset.get_value_scale()),
                                          source.result.cluster_sizes(), source.result.estimated_cost());
   }
-  const NestedSegments nested = merge_segments(source.centers, source.result.cluster_sizes(), mean_lengths,
+  Float64Matrix means = source.centers;
+  // A warm start keeps centers that are only near their rows' means. A sample's noise would be as large as that offset.
+  if (source.result.solver().is_warm_start_kept() && result.estimated_cost() > 0) {
+    ScaledCoreset coreset(source.coreset_blobs, job);
+    means = compute_segment_means(coreset.read_sample(0, 1), scale_centers(source.centers, coreset.get_value_scale()),
+                                  options.is_cosine, kMaxFloat32Distortion);
+    scale_values(means.get_mutable_view(), 1 / coreset.get_value_scale());
+  }
+  const NestedSegments nested = merge_segments(source.centers, means, source.result.cluster_sizes(), mean_lengths,
                                                {.k = options.k, .seed = options.seed, .is_cosine = options.is_cosine});
   result.mutable_parent_ids()->Assign(nested.parent_ids.begin(), nested.parent_ids.end());
   result.mutable_cluster_sizes()->Assign(nested.sizes.begin(), nested.sizes.end());
