@@ -12,17 +12,20 @@ import signal
 import subprocess
 import time
 from collections import Counter
-from dataclasses import asdict, dataclass
+from dataclasses import dataclass
 from pathlib import Path
+from typing import Any
 
-from harness.commands import BINARY_DIRECTORY, run_command
+from harness.commands import BINARY_DIRECTORY
+from harness.deployment_night import COMMAND_NAMES, Night
 from harness.deployment_plan import RELAY_PORTS, SITE_PORTS, Node, Plan, assign_stores, write_plan
 from harness.host_timeline import RequestLogReader, read_host_counters
 from harness.process_usage import read_process_usage, read_received_bytes
-from harness.windows import Window, generate_window, ingest_window
+from harness.windows import WINDOW_DAY_COUNT, Window, generate_window
 
 SAMPLE_INTERVAL_SECONDS = 0.05
 SAMPLES_PER_RECORD = 5
+GENERATED_DAY_COUNT = 2 * WINDOW_DAY_COUNT
 
 
 @dataclass(frozen=True)
@@ -30,20 +33,16 @@ class Host:
     directory: Path
     plan: Plan
     nodes: list[Node]
-    store_directories: list[str]
 
     @staticmethod
     def read_state(directory: Path) -> "Host":
         state = json.loads((directory / "host.json").read_text())
         plan = Plan.read_file(directory)
-        return Host(directory, plan, [node for node in plan.nodes if node.host == state["host"]], state["stores"])
+        return Host(directory, plan, [node for node in plan.nodes if node.host == state["host"]])
 
     @property
     def config_path(self) -> Path:
         return self.directory / "cluster.toml"
-
-    def get_night_path(self, name: str) -> Path:
-        return self.directory / f"night-{name}.json"
 
     def find_process(self, node: Node) -> int | None:
         """Returns the ID of the node's process if it is running."""
@@ -57,7 +56,14 @@ class Host:
 
 def plan_deployment(arguments: argparse.Namespace) -> None:
     options = {name: getattr(arguments, name) for name in ("workload", "rows", "k", "sites", "region_shares", "seed")}
-    plan = write_plan(arguments.directory, arguments.hosts.read_text(), arguments.max_host_sites, options)
+    plan = write_plan(
+        arguments.directory,
+        arguments.hosts.read_text(),
+        arguments.max_host_sites,
+        arguments.site_host_cores,
+        arguments.data_directory,
+        options,
+    )
     row_counts: Counter[str] = Counter()
     for node in plan.list_nodes("site"):
         row_counts[node.host] += node.row_count
@@ -68,13 +74,17 @@ def configure_host(directory: Path, plan_directory: Path, host_name: str, store_
     shutil.copytree(plan_directory, directory, dirs_exist_ok=True)
     pairs = (option.rpartition(":") for option in store_options or [f"{directory / 'stores'}:1"])
     capacities = {Path(path).absolute(): float(capacity) for path, _, capacity in pairs}
-    (directory / "host.json").write_text(json.dumps({"host": host_name, "stores": list(map(str, capacities))}))
+    (directory / "host.json").write_text(json.dumps({"host": host_name}))
     host = Host.read_state(directory)
     stores = assign_stores(host.nodes, capacities)
     for path in (*capacities, *stores.values()):
         path.mkdir(parents=True, exist_ok=True)
     host.config_path.write_text(host.plan.format_config(directory / "credentials", stores))
-    os.sync()
+    if site_names := ",".join(node.file_name for node in host.nodes if node.role == "site"):
+        options = host.plan.generate_options | {"only_sites": site_names}
+        for first_day in range(0, GENERATED_DAY_COUNT, WINDOW_DAY_COUNT):
+            generate_window(host.plan.input_directory, Window(first_day), options)
+        host.plan.label_directory.mkdir(exist_ok=True)
 
 
 def start_nodes(host: Host) -> None:
@@ -104,31 +114,37 @@ def stop_nodes(host: Host) -> None:
         time.sleep(SAMPLE_INTERVAL_SECONDS)
 
 
-def ingest_sites(host: Host, window: Window) -> None:
-    if site_names := ",".join(node.file_name for node in host.nodes if node.role == "site"):
-        options = host.plan.generate_options | {"only_sites": site_names}
-        seconds = ingest_window(host.config_path, generate_window(host.directory / "input", window, options))
-        free_sizes = (f"{shutil.disk_usage(path).free / 2**30:.1f}" for path in host.store_directories)
-        print(f"ingest {seconds:.1f} s, free {' + '.join(free_sizes)} GiB")
-
-
 def drop_caches() -> None:
     os.sync()
     Path("/proc/sys/vm/drop_caches").write_text("3")
 
 
-def submit_night(host: Host, name: str, window: Window, previous_name: str | None) -> None:
-    """Runs one job, and records it for bench/check-deployment."""
-    options = {key: host.plan.generate_options[key] for key in ("k", "seed")}
-    if previous_name:
-        options["warm_start"] = json.loads(host.get_night_path(previous_name).read_text())["job"]["job_id"]
-    job = json.loads(run_command("submit", config=host.config_path, wait=True, json=True, retry_seconds=300, **options))
-    host.get_night_path(name).write_text(json.dumps({"window": asdict(window), "previous": previous_name, "job": job}))
-    print(", ".join("{step} {start_seconds:.1f}-{end_seconds:.1f}".format(**step) for step in job["steps"]))
-    result = job["result"]
-    print(f"bytes {job['bytes']}, seeding {result['seeding']}")
-    print(f"{result['coreset_row_count']:,} rows, {result['reuse']['row_count']:,} reused, digest {result['digest']}")
-    print(f"night {name}: job_id {job['job_id']}, job time {job['job_seconds']:.2f} s")
+def print_output(command_name: str, output: dict[str, Any]) -> None:
+    keys = ("job_id", "job_seconds", "bytes", "added_row_count", "removed_row_count", "label_count")
+    values = ", ".join(f"{key}={output[key]}" for key in keys if output.get(key))
+    print(f"{command_name}: {output['command_seconds']:.2f} s, {values}")
+    if steps := output.get("steps"):
+        print("  " + ", ".join("{step} {start_seconds:.1f}-{end_seconds:.1f}".format(**step) for step in steps))
+    if result := output.get("result"):
+        print(f"  seeding {result['seeding']}")
+        print(f"  {result['coreset_row_count']:,} rows, {result['reuse']['row_count']:,} reused, {result['digest']}")
+
+
+def run_night(host: Host, arguments: argparse.Namespace) -> None:
+    """Runs some of a night's commands, and adds their outputs to its record for bench/check-deployment."""
+    try:
+        night = Night.read_file(host.directory, arguments.name)
+    except FileNotFoundError:
+        night = Night(arguments.name, 0, None, WINDOW_DAY_COUNT)
+        if arguments.after:
+            first_day = Night.read_file(host.directory, arguments.after).first_day + arguments.new_days
+            night = Night(arguments.name, first_day, arguments.after, arguments.new_days)
+    for command_name in arguments.commands:
+        if command_name == "assign":
+            night.labeled_day_count = arguments.labeled_days
+        output = night.run_command(command_name, host.plan, host.config_path)
+        night.write_file(host.directory)
+        print_output(command_name, output)
 
 
 def monitor_nodes(host: Host) -> None:
@@ -165,14 +181,16 @@ def monitor_nodes(host: Host) -> None:
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="bench/deploy", description=__doc__)
     subparsers = parser.add_subparsers(dest="command", required=True)
-    names = ("plan", "configure", "start", "stop", "ingest", "submit", "monitor")
+    names = ("plan", "configure", "start", "stop", "night", "monitor")
     commands = {name: subparsers.add_parser(name) for name in names}
     for name, command in commands.items():
         command.add_argument("directory", type=Path, help="a new directory" if name == "plan" else "this host's state")
     subparsers.add_parser("drop-caches", help="empties this host's page cache; requires root")
     plan, configure = commands["plan"], commands["configure"]
     plan.add_argument("--hosts", type=Path, required=True, help="lines of `HOST coordinator|relay|site REGION`")
-    plan.add_argument("--max-host-sites", type=int, default=8, help="the cores of a site host")
+    plan.add_argument("--max-host-sites", type=int, default=24)
+    plan.add_argument("--site-host-cores", type=int, default=4)
+    plan.add_argument("--data-directory", type=Path, required=True, help="for inputs and labels, on every site host")
     plan.add_argument("--workload", default="full")
     plan.add_argument("--seed", type=int, default=1, help="of the data and the jobs")
     for option in ("--rows", "--k", "--sites"):
@@ -183,11 +201,12 @@ def parse_arguments() -> argparse.Namespace:
     configure.add_argument(
         "--stores", nargs="+", metavar="DIRECTORY:CAPACITY", help="the first has the job store and relays"
     )
-    for name in ("ingest", "submit"):
-        commands[name].add_argument("--first-day", type=int, default=0, help="of the window of 28 days")
-        commands[name].add_argument("--revision", type=int, default=0, help="1 changes a tenth of every file's rows")
-    commands["submit"].add_argument("name", help="of the night")
-    commands["submit"].add_argument("--warm-start", metavar="NAME", help="an earlier night")
+    night = commands["night"]
+    night.add_argument("name", help="of a new night, or of one to continue")
+    night.add_argument("--after", metavar="NAME", help="the previous night, unless this is the first")
+    night.add_argument("--new-days", type=int, default=1, help="by which the window advances; at most 28 in all")
+    night.add_argument("--labeled-days", type=int, default=WINDOW_DAY_COUNT, help="`assign` labels the newest days")
+    night.add_argument("--commands", nargs="+", choices=COMMAND_NAMES, default=COMMAND_NAMES)
     return parser.parse_args()
 
 
@@ -201,10 +220,8 @@ def main() -> None:
         configure_host(arguments.directory.absolute(), arguments.plan, arguments.host, arguments.stores)
     else:
         host = Host.read_state(arguments.directory.absolute())
-        if arguments.command == "ingest":
-            ingest_sites(host, Window(arguments.first_day, arguments.revision))
-        elif arguments.command == "submit":
-            submit_night(host, arguments.name, Window(arguments.first_day, arguments.revision), arguments.warm_start)
+        if arguments.command == "night":
+            run_night(host, arguments)
         else:
             {"start": start_nodes, "stop": stop_nodes, "monitor": monitor_nodes}[arguments.command](host)
 

@@ -1,6 +1,7 @@
 """Which host and directory holds each node of a deployment. Needs only the standard library."""
 
 import json
+import math
 from dataclasses import asdict, dataclass
 from pathlib import Path
 from tempfile import TemporaryDirectory
@@ -21,6 +22,7 @@ class Node:
     host: str
     port: int
     row_count: int = 0
+    thread_count: int = 1  # Of a site.
 
     @property
     def file_name(self) -> str:
@@ -31,11 +33,22 @@ class Node:
 class Plan:
     nodes: list[Node]  # The coordinator first.
     generate_options: dict[str, Any]
+    data_directory: str  # The same absolute path on every host.
 
     @staticmethod
     def read_file(directory: Path) -> "Plan":
         document = json.loads((directory / "plan.json").read_text())
-        return Plan([Node(**node) for node in document["nodes"]], document["generate_options"])
+        return Plan(
+            [Node(**node) for node in document["nodes"]], document["generate_options"], document["data_directory"]
+        )
+
+    @property
+    def input_directory(self) -> Path:
+        return Path(self.data_directory, "input")
+
+    @property
+    def label_directory(self) -> Path:
+        return Path(self.data_directory, "labels")
 
     def list_nodes(self, role: str) -> list[Node]:
         return [node for node in self.nodes if node.role == role]
@@ -48,12 +61,14 @@ class Plan:
             if node.role != "coordinator":
                 entry += f', directory = "{stores.get(node.name, node.file_name)}"'
             if node.role == "site":
-                entry += ", thread_count = 1"
+                entry += f", thread_count = {node.thread_count}"
             return f"{{ {entry} }}"
 
         coordinator = self.nodes[0]
         lines = [
             f'credentials_directory = "{credentials_directory}"',
+            f'input_roots = ["{self.input_directory}"]',
+            f'output_roots = ["{self.label_directory}"]',
             f'job_store.sqlite_path = "{stores.get(coordinator.name, Path()) / "jobs.sqlite"}"',
             f"coordinators = [{format_entry(coordinator)}]",
         ]
@@ -104,8 +119,18 @@ def assign_stores(nodes: list[Node], capacities: dict[Path, float]) -> dict[str,
     return stores
 
 
-def write_plan(directory: Path, hosts_text: str, max_site_count: int, generate_options: dict[str, Any]) -> Plan:
-    """Writes plan.json and the credentials. `hosts_text` has lines of `HOST coordinator|relay|site REGION`."""
+def write_plan(
+    directory: Path,
+    hosts_text: str,
+    max_site_count: int,
+    core_count: int,
+    data_directory: Path,
+    generate_options: dict[str, Any],
+) -> Plan:
+    """Writes plan.json and the credentials. `hosts_text` has lines of `HOST coordinator|relay|site REGION`.
+
+    The sites of a host share its `core_count` cores in proportion to their rows, rounded up.
+    """
     with TemporaryDirectory() as input_directory:
         run_command("generate", on_read=True, output_directory=input_directory, **generate_options)
         dataset = json.loads(Path(input_directory, "dataset.json").read_text())
@@ -121,8 +146,9 @@ def write_plan(directory: Path, hosts_text: str, max_site_count: int, generate_o
         site_hosts = [host for host, *placement in hosts if placement == ["site", region]]
         for host, names in zip(site_hosts, assign_sites(counts, len(site_hosts), max_site_count), strict=True):
             for name in names:
-                nodes.append(Node(name, "site", region, host, SITE_PORTS[len(nodes)], counts[name]))
-    plan = Plan(nodes, generate_options | {"k": dataset["k"]})
+                thread_count = math.ceil(core_count * counts[name] / sum(counts[other] for other in names))
+                nodes.append(Node(name, "site", region, host, SITE_PORTS[len(nodes)], counts[name], thread_count))
+    plan = Plan(nodes, generate_options | {"k": dataset["k"]}, str(data_directory.absolute()))
     directory.mkdir(parents=True)
     (directory / "plan.json").write_text(json.dumps(asdict(plan)))
     (directory / "cluster.toml").write_text(plan.format_config(Path("credentials"), {}))

@@ -1,6 +1,7 @@
 """Records what one host and its nodes do over time. Needs only the standard library."""
 
 import json
+import os
 import re
 import time
 from dataclasses import dataclass
@@ -8,7 +9,7 @@ from datetime import datetime
 from pathlib import Path
 from typing import NamedTuple
 
-REQUEST_PATTERN = re.compile(r"served job_id=(\S+) operation=(\S+) seconds=(\S+)")
+REQUEST_PATTERN = re.compile(r"served job_id=(\S*) operation=(\S+) seconds=(\S+)")
 
 
 class HostCounters(NamedTuple):
@@ -18,6 +19,7 @@ class HostCounters(NamedTuple):
     cpu_seconds: float  # Of the host's nodes.
     cpu_stall_seconds: float  # During which a task waited for a core.
     disk_stall_seconds: float  # During which a task waited for a disk.
+    host_cpu_seconds: float  # Of all processes and the kernel, in ticks of 10 ms.
 
 
 class ServedRequest(NamedTuple):
@@ -40,9 +42,15 @@ def read_cpu_seconds(process_id: int) -> float:
         return 0.0
 
 
+def read_host_cpu_seconds() -> float:
+    with Path("/proc/stat").open() as file:
+        user, nice, system, _, _, interrupt, soft_interrupt = map(int, file.readline().split()[1:8])
+    return (user + nice + system + interrupt + soft_interrupt) / os.sysconf("SC_CLK_TCK")
+
+
 def read_host_counters(process_ids: list[int]) -> HostCounters:
     values = time.time(), sum(map(read_cpu_seconds, process_ids)), read_stall_seconds("cpu"), read_stall_seconds("io")
-    return HostCounters(*(round(value, 3) for value in values))
+    return HostCounters(*(round(value, 3) for value in (*values, read_host_cpu_seconds())))
 
 
 @dataclass

@@ -18,6 +18,8 @@ STEP_OPERATIONS = {
     "anchors": ("anchors", "anchor_points"),
     "coreset": ("header", "coreset_totals", "parts", "quantize"),
     "refine": ("refine",),
+    "assign": ("assign",),
+    **dict.fromkeys(("ingest", "export-labels", "drop-partition"), ("site_operation",)),
 }
 
 
@@ -41,7 +43,7 @@ class HostTimeline:
         requests = [
             request._replace(start_unix_seconds=request.start_unix_seconds - start_time)
             for request in requests
-            if request.job_id == report["job_id"]
+            if request.job_id == report["job_id"] and request.start_unix_seconds >= start_time
         ]
         link_bytes = {
             link: np.array(
@@ -72,6 +74,7 @@ def describe_usage(hosts: list[HostTimeline], start: float, end: float) -> dict[
     core_seconds = host_seconds * float(np.mean([host.core_count for host in hosts]))
     return {
         "Cores busy": f"{sum(counter.cpu_seconds for counter in counters) / core_seconds:.0%}",
+        "With other processes": f"{sum(counter.host_cpu_seconds for counter in counters) / core_seconds:.0%}",
         "Disk stall": f"{sum(counter.disk_stall_seconds for counter in counters) / host_seconds:.0%}",
     }
 
@@ -80,7 +83,8 @@ def describe_link(
     coordinator: HostTimeline, remote_links: list[str], link_mbit: float, start: float, end: float
 ) -> str:
     """Returns the utilization of the busiest link toward the coordinator."""
-    sizes = [np.diff(np.interp((start, end), *coordinator.link_bytes[link].T))[0] for link in remote_links]
+    links = [coordinator.link_bytes[link] for link in remote_links if link in coordinator.link_bytes]
+    sizes = [np.diff(np.interp((start, end), *samples.T))[0] for samples in links]
     return f"{max(sizes, default=0) * 8e-6 / link_mbit / max(end - start, 1e-9):.0%}"
 
 
