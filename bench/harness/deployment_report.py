@@ -26,8 +26,6 @@ from harness.workload import export_reference
 
 # The hardware of the `full` workload, for the roofline.
 LINK_MBIT, LINK_RTT_MS, SERVER_CORE_COUNT, SITE_DISK_BYTES_PER_SECOND = 20, 150, 8, 125 * 2**20
-# Longer than a monitor's record interval, and shorter than the delay before a done job's release message.
-SETTLING_SECONDS = 1.5
 
 
 MonitorRecords = list[dict[str, Any]]  # One host's output of `bench/deploy monitor`.
@@ -44,13 +42,14 @@ def describe_operation(operation: dict[str, Any]) -> dict[str, Any]:
 
 def print_usage(report: dict[str, Any], nodes: list[Node], monitors: list[MonitorRecords]) -> None:
     """Prints the kernel's counters over the command's duration, which must have had no other and no restart."""
-    start_time, end_time = report["submit_unix_ms"] / 1000, report["finish_unix_ms"] / 1000 + SETTLING_SECONDS
+    start_time, end_time = report["submit_unix_ms"] / 1000, report["finish_unix_ms"] / 1000
     received_bytes: Counter[str] = Counter()
     cpu_seconds, peak_bytes = {}, {}
     timelines = []
     for host_records in monitors:
-        records = [record for record in host_records if record["unix_seconds"] < end_time]
-        records = records[max(0, sum(record["unix_seconds"] < start_time for record in records) - 1) :]
+        # One more record on each side, so the counters include up to a record interval of the adjacent commands.
+        first, last = np.searchsorted([record["unix_seconds"] for record in host_records], (start_time, end_time))
+        records = host_records[max(0, first - 1) : last + 1]
         timelines.append(HostTimeline.from_records(records, report))
         received_bytes += Counter(records[-1]["received_bytes"]) - Counter(records[0]["received_bytes"])
         for name, (final_cpu_seconds, _) in records[-1]["usages"].items():

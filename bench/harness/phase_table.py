@@ -36,14 +36,14 @@ class HostTimeline:
     @staticmethod
     def from_records(records: list[dict[str, Any]], report: dict[str, Any]) -> "HostTimeline":
         """`records` is the output of `bench/deploy monitor`."""
-        start_time = report["submit_unix_ms"] / 1000
+        start_time, end_time = report["submit_unix_ms"] / 1000, report["finish_unix_ms"] / 1000
         counters = np.array([sample for record in records for sample in record["counters"]])
         counters[:, 0] -= start_time
         requests = [ServedRequest(*request) for record in records for request in record["requests"]]
         requests = [
             request._replace(start_unix_seconds=request.start_unix_seconds - start_time)
             for request in requests
-            if request.job_id == report["job_id"] and request.start_unix_seconds >= start_time
+            if request.job_id == report["job_id"] and start_time <= request.start_unix_seconds < end_time
         ]
         link_bytes = {
             link: np.array(

@@ -8,7 +8,6 @@ from contextlib import ExitStack
 from pathlib import Path
 
 from harness.deployment_night import COMMAND_NAMES, Night
-from harness.deployment_report import SETTLING_SECONDS
 
 BENCH_DIRECTORY = Path(__file__).parents[2] / "bench"
 ROW_COUNT = 280_000
@@ -53,7 +52,7 @@ def test_deployed_nights_run_the_five_commands_and_pass_the_checks(tmp_path):
         run_script("deploy", "night", states[0], "first")
         run_script("deploy", "night", states[0], "second", "--after=first", "--new-days=2", "--commands=ingest")
         run_script("deploy", "night", states[0], "second", "--labeled-days=2", "--commands", *COMMAND_NAMES[1:])
-        end_time = time.time() + SETTLING_SECONDS
+        end_time = time.time()
         checks = run_script("check-deployment", states[0], "first", "second")
         for path in monitor_paths:
             wait_for_record(path, end_time)
