@@ -21,6 +21,7 @@ from history.labels import Labels
 from history.local_cluster import LocalCluster
 from history.local_run import RunOptions, record_local_run
 from history.model import Job, Model
+from history.notifications import read_notifications
 from history.operations import HistoryWriter, Operation
 from history.rules import check_history
 from history.site_audit import audit_site
@@ -49,6 +50,19 @@ def test_history_under_faults_keeps_every_promise(tmp_path, options):
     assert verdict.violations == []
     assert verdict.summary["reference_job_count"] > 0
     assert verdict.summary["faults"]
+
+
+def test_overlapping_notifications_of_one_node_keep_their_own_durations(tmp_path):
+    def format_line(second, event, call_id):
+        counts = f"total_bytes={second} cross_region_bytes=0 is_upper_bound=false site_count=1 call_id={call_id}"
+        return json.dumps(
+            {"time": f"2027-01-01T00:00:0{second}Z", "message": f"notification of node=a {event}: {counts}"}
+        )
+
+    events = [(0, "started", 1), (4, "started", 2), (5, "ended", 1), (6, "ended", 2)]
+    (log_path := tmp_path / "log").write_text("\n".join(format_line(*event) for event in events))
+    calls = read_notifications(log_path)
+    assert [(round(call["end"] - call["start"]), call["bytes"]["total"]) for call in calls] == [(5, 5), (2, 6)]
 
 
 class Scenario:

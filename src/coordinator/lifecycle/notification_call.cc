@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <atomic>
 
 #include "algorithm/budget/message_bounds.h"
 #include "base/message.h"
@@ -34,9 +35,14 @@ proto::RelayReply send_notification(Transport& transport, const RegionConfig& re
   std::uint64_t link_bytes = max_call_bytes;
   std::uint64_t site_bytes = site_count * max_call_bytes;
   bool is_upper_bound = true;
+  // Pairs the two log lines, since calls for one node may overlap.
+  static std::atomic<std::uint64_t> call_count = 0;
+  const std::uint64_t call_id = ++call_count;
   const auto log_bytes = [&](std::string_view event) {
-    spdlog::info("notification of node={} {}: total_bytes={} cross_region_bytes={} is_upper_bound={} site_count={}",
-                 node, event, link_bytes + site_bytes, region.is_local ? 0 : link_bytes, is_upper_bound, site_count);
+    spdlog::info(
+        "notification of node={} {}: total_bytes={} cross_region_bytes={} is_upper_bound={} site_count={} "
+        "call_id={}",
+        node, event, link_bytes + site_bytes, region.is_local ? 0 : link_bytes, is_upper_bound, site_count, call_id);
   };
   // Accounts for the call if this process crashes.
   log_bytes("started");
