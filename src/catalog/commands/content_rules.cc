@@ -98,36 +98,17 @@ void check_other_sites_files(const DatasetCatalog& dataset, const CommandInput& 
 // Sites that share a file system would each count a file that an operation's paths give to all of them. Without IDs,
 // other files may have equal rows, so the path must be equal too. It also decides the partition's name.
 void check_files_not_shared(const DatasetCatalog& dataset, const CommandInput& input, const MatchedPut& put) {
-  const auto identify_file = [](const proto::PartitionFile& file) {
-    return std::pair(file.path_checksum() != 0 ? file.path_checksum() : compute_checksum(file.name()),
-                     get_stored_checksum(file));
-  };
-  boost::unordered_flat_set<std::pair<std::uint64_t, std::uint64_t>> added_files;
   for (const proto::PartitionFile& file : put.put->partition().files()) {
-    if (file.id_file_checksum() == 0 && file.row_count() > 0) added_files.insert(identify_file(file));
-  }
-  if (added_files.empty()) return;
-  const std::string_view target = get_append_target(put.name);
-  for (const SiteState& site : dataset.sites | std::views::values) {
-    if (&site == &input.site) continue;
-    std::vector<std::string_view> names = site.list_append_names(target);
-    names.push_back(target);
-    for (const std::string_view name : names) {
-      const PartitionState* partition = site.find_current_partition(name);
-      if (partition == nullptr) continue;
-      // Only a file without a path needs its name.
-      const auto may_be_added = [&](const proto::PartitionFile& file) {
-        return file.path_checksum() == 0 || added_files.contains(identify_file(file));
-      };
-      if (std::ranges::none_of(partition->files.view_checksums(), may_be_added)) continue;
-      for (const proto::PartitionFile& file : partition->files.decode_files()) {
-        if (!added_files.contains(identify_file(file))) continue;
-        throw Error(ErrorCode::kConflict,
-                    "cannot ingest into dataset={:?} at site={}: the file {} is also at site={}, so its rows would "
-                    "count twice; give each site its own files, with {{site}} in the paths",
-                    input.context.dataset, input.context.site, file.name(), site.name);
-      }
-    }
+    if (file.id_file_checksum() != 0 || file.row_count() == 0) continue;
+    std::vector<const SiteState*> sites =
+        dataset.path_files.find_sites(dataset.sites, get_append_target(put.name), file);
+    std::erase(sites, &input.site);
+    if (sites.empty()) continue;
+    throw Error(ErrorCode::kConflict,
+                "cannot ingest into dataset={:?} at site={}: the file {} is also at site={}, so its rows would "
+                "count twice; give each site its own files, with {{site}} in the paths",
+                input.context.dataset, input.context.site, file.name(),
+                std::ranges::min(sites, {}, &SiteState::name)->name);
   }
 }
 

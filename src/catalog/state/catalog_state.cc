@@ -38,6 +38,9 @@ void CatalogState::apply_entry(std::uint64_t index, const proto::CatalogEntry& e
   }
   for (const proto::JobChange& change : entry.job_changes()) apply_job_change(change);
   for (const proto::OperationChange& change : entry.operation_changes()) operations_.apply_change(index, change);
+  if (!entry.operation_changes().empty() && operations_.get_running_ids().empty()) {
+    for (auto& [name, dataset] : datasets_) dataset.path_files.clear();
+  }
   for (const proto::FileListExpiry& expiry : entry.file_list_expiries())
     apply_file_list_expiry(expiry, open_site(expiry.dataset(), expiry.site()));
 }

@@ -11,6 +11,7 @@
 
 #include "catalog/state/id_file_index.h"
 #include "catalog/state/operation_history.h"
+#include "catalog/state/path_file_index.h"
 #include "catalog/state/site_state.h"
 #include "catalog/state/table_history.h"
 
@@ -51,6 +52,8 @@ struct DatasetCatalog {
   // Includes sites of which only a holder is recorded; those have version 0.
   std::map<std::string, SiteState, std::less<>> sites;
   IdFileIndex id_files;
+  // Only the commands of operations search it, so it is empty while none runs.
+  PathFileIndex path_files;
   // The IDs of each series' jobs, in the order of their first pins.
   std::map<std::string, std::vector<std::string>, std::less<>> series;
   proto::CopySettings copy_settings;

@@ -31,6 +31,7 @@ void link_current_partition(const PartitionState& partition, DatasetCatalog& dat
   current = partition.get_number();
   site.row_count += partition.description.row_count();
   dataset.id_files.add_files(site, partition.files);
+  dataset.path_files.add_files(site, partition);
 }
 
 void unlink_current_partition(const PartitionState& partition, DatasetCatalog& dataset, SiteState& site) {
@@ -39,6 +40,7 @@ void unlink_current_partition(const PartitionState& partition, DatasetCatalog& d
   current = 0;
   site.row_count -= partition.description.row_count();
   dataset.id_files.remove_files(site, partition.files);
+  dataset.path_files.remove_files(site, partition);
 }
 
 void record_name_change(const std::string& name, std::uint64_t version, SiteState& site) {
