@@ -58,7 +58,6 @@ struct ApiClient::State {
                        const BodySink& body_sink = {}) {
     request.headers.emplace("content-type", "application/json");
     const std::string target = std::exchange(request.target, add_protocol_version(request.target));
-    if (!options.keeps_connections) request.headers.emplace("connection", "close");
     // Every site may send a command at once, and the leader plans one at a time.
     const int stall_factor = options.site.empty() ? 1 : kStallTimeoutFactor;
     const HttpCallOptions call_options{.progress_timeout = progress_timeout + wait_time,

@@ -26,8 +26,6 @@ struct ApiClientOptions {
   double retry_seconds = 20;
   // Aborts requests with kCancelled.
   std::stop_token stop_token;
-  // If false, each request closes its connection, which would otherwise count against the coordinator's limit.
-  bool keeps_connections = true;
   // If set, the client presents this site's certificate, and needs no API token for the site's own records.
   std::string site;
 };

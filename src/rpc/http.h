@@ -72,6 +72,7 @@ struct HttpServerOptions {
 };
 
 // Serves HTTPS with one thread per connection. Clients need no certificate: the handler authorizes them.
+// Only one connection of each site stays open after a response, so idle commands cannot use up the connections.
 // The server itself answers a malformed request with status 400 and an oversized one with 413 or 431, each with the
 // body {"error": {"code": "invalid_argument", "message": ...}}.
 class HttpServer {

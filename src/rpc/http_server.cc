@@ -3,8 +3,10 @@
 #include <boost/scope/scope_exit.hpp>
 #include <nlohmann/json.hpp>
 #include <semaphore>
+#include <set>
 
 #include "base/error.h"
+#include "base/guarded.h"
 #include "rpc/connection_server.h"
 #include "rpc/heartbeats.h"
 #include "rpc/http.h"
@@ -37,20 +39,27 @@ struct Service {
   const Milliseconds heartbeat_interval;
   // By site. A region's sites share one.
   std::map<std::string, std::shared_ptr<std::counting_semaphore<>>> upload_semaphores;
+  // Those that have a connection which stays open between its requests.
+  Guarded<std::set<std::string>> connected_sites;
 };
 
 // Serves the requests of one connection.
 class HttpSession {
  public:
-  HttpSession(const Service& service, Socket& socket, HttpConnection& connection)
+  HttpSession(Service& service, Socket& socket, HttpConnection& connection)
       : service_(service), socket_(socket), connection_(connection) {}
 
   void serve_requests() {
+    std::string connected_site;  // This connection's element of connected_sites.
+    const boost::scope::scope_exit disconnect_site([&] { service_.connected_sites.lock()->erase(connected_site); });
     while (const std::optional<HttpRequest> request = read_request()) {
       HttpResponse response = handle_request(*request);
-      if (!connection_.is_persistent()) response.headers["connection"] = "close";
+      if (!request->client_site.empty() && service_.connected_sites.lock()->insert(request->client_site).second)
+        connected_site = request->client_site;
+      const bool is_persistent = connection_.is_persistent() && connected_site == request->client_site;
+      if (!is_persistent) response.headers["connection"] = "close";
       connection_.write_response(response);
-      if (!connection_.is_persistent()) return;
+      if (!is_persistent) return;
     }
   }
 
@@ -125,7 +134,7 @@ class HttpSession {
     }
   }
 
-  const Service& service_;
+  Service& service_;
   Socket& socket_;
   HttpConnection& connection_;
   std::optional<HeartbeatSender> heartbeats_;
@@ -144,8 +153,8 @@ HttpServer::HttpServer(const ClusterConfig& config, const NodeConfig& node, Http
     : state_(std::make_unique<State>(
           config, node,
           ConnectionServerOptions{.max_connection_count = options.max_connection_count, .timeout = options.timeout},
-          [service = std::make_shared<const Service>(config, std::move(handler), options)](Socket& socket,
-                                                                                           HttpConnection& connection) {
+          [service = std::make_shared<Service>(config, std::move(handler), options)](Socket& socket,
+                                                                                     HttpConnection& connection) {
             HttpSession(*service, socket, connection).serve_requests();
           })) {}
 

@@ -232,6 +232,23 @@ TEST_F(HttpTest, ConnectionsBeyondTheLimitAreClosed) {
   EXPECT_EQ(client.send_request(coordinator, {.target = "/"}).status, 200);
 }
 
+TEST_F(HttpTest, OnlyOneConnectionOfEachSiteStaysOpen) {
+  start_echo_server();
+  const auto is_kept_open = [&](HttpClient& sender) {
+    return !sender.send_request(coordinator, {.target = "/"}).headers.contains("connection");
+  };
+  std::optional<HttpClient> first(std::in_place, config, &site);
+  HttpClient second(config, &site);
+  HttpClient other(config, &other_site);
+  EXPECT_TRUE(is_kept_open(*first));
+  EXPECT_FALSE(is_kept_open(second));
+  EXPECT_TRUE(is_kept_open(*first));
+  EXPECT_TRUE(is_kept_open(other));
+  EXPECT_TRUE(is_kept_open(client));
+  first.reset();
+  while (!is_kept_open(second)) get_system_runtime().sleep_for(kPollInterval, {});
+}
+
 TEST_F(HttpTest, LineBreakCannotEnterARequestHeader) {
   start_echo_server();
   EXPECT_THAT([&] { client.send_request(coordinator, {.target = "/a\r\nb"}); },

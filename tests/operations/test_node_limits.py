@@ -36,7 +36,7 @@ def test_coordinator_has_a_connection_for_each_site_besides_those_of_clients(dep
     context = ssl.create_default_context(cafile=deployment.directory / "credentials/ca.crt")
     host = deployment.get_address("main").split(":")[0]
     with ExitStack() as stack:
-        sockets = [connect_to_node(deployment, "main", host) for _ in range(CLIENT_CONNECTION_COUNT + SITE_COUNT)]
+        sockets = [connect_to_node(deployment, "main", host) for _ in range(CLIENT_CONNECTION_COUNT + 2 * SITE_COUNT)]
         for connection in sockets:
             stack.enter_context(connection)
         last = stack.enter_context(context.wrap_socket(sockets[-1], server_hostname=host))
@@ -46,7 +46,7 @@ def test_coordinator_has_a_connection_for_each_site_besides_those_of_clients(dep
 
 def test_host_that_fills_the_connections_without_a_handshake_does_not_exclude_another(deployment):
     with ExitStack() as stack:
-        for _ in range(CLIENT_CONNECTION_COUNT + SITE_COUNT + 1):
+        for _ in range(CLIENT_CONNECTION_COUNT + 2 * SITE_COUNT + 1):
             stack.enter_context(connect_to_node(deployment, "main", "127.0.0.2"))
         deployment.wait_for_log("main", "max_connection_count")
         assert deployment.send_request("/v1/jobs", "api_token")[0] == 200

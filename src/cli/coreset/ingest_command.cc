@@ -3,6 +3,7 @@
 #include <memory>
 #include <optional>
 
+#include "base/parallel.h"
 #include "cli/coreset/client_options.h"
 #include "cli/coreset/commands.h"
 #include "cli/coreset/commit_output.h"
@@ -53,11 +54,9 @@ IngestReport ingest_with_progress(const IngestCommandOptions& options) {
     }
   };
   const ClusterConfig config = load_cluster_config(options.client.config_path);
-  // Every site may ingest at once, and a cluster may have more sites than the coordinator has connections.
-  ApiClient client(config, {.retry_seconds = options.client.retry_seconds,
-                            .stop_token = ingest.stop_token,
-                            .keeps_connections = false,
-                            .site = options.site});
+  set_thread_count(config.get_node(NodeRole::kSite, options.site).thread_count);
+  ApiClient client(
+      config, {.retry_seconds = options.client.retry_seconds, .stop_token = ingest.stop_token, .site = options.site});
   return ingest_paths(config, client, options.site, options.paths, options.partition, ingest);
 }
 

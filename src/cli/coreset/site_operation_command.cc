@@ -66,7 +66,7 @@ void run_ingest(const ClusterConfig& config, const NodeConfig& site, const proto
     *options.table->mutable_selection() = parameters.table_selection();
   }
   if (parameters.has_if_version()) options.if_version = parameters.if_version();
-  ApiClient client(config, {.keeps_connections = false, .site = site.name});
+  ApiClient client(config, {.site = site.name});
   const IngestReport report =
       parameters.has_table_id()
           ? ingest_table(config, client, site.name, table_files, {std::from_range, parameters.table_empty_partitions()},

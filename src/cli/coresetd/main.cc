@@ -143,8 +143,8 @@ void run_coordinator(const ClusterConfig& config, const NodeConfig& node) {
   TlsTransport transport(config, node);
   Coordinator coordinator(config, node.name, transport, get_system_runtime());
   HttpServerOptions options{.is_authenticated = std::bind_front(&Coordinator::is_authenticated, &coordinator)};
-  // Every site may ingest at once.
-  options.max_connection_count += std::ranges::count(config.list_nodes(), NodeRole::kSite, &NodeConfig::role);
+  // Every site may have an idle connection and a request at once.
+  options.max_connection_count += 2 * std::ranges::count(config.list_nodes(), NodeRole::kSite, &NodeConfig::role);
   const HttpServer server(config, node, std::bind_front(&Coordinator::handle_request, &coordinator), options);
   wait_for_shutdown(node);
   coordinator.stop();

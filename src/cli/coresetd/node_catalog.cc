@@ -21,7 +21,7 @@ constexpr std::string_view kPendingSynchronization = "its disk is not yet synchr
 
 // Each caller has retries of its own, and every site may call at once.
 ApiClientOptions make_client_options(const std::string& holder, const std::stop_token& stop_token = {}) {
-  return {.retry_seconds = 0, .stop_token = stop_token, .keeps_connections = false, .site = holder};
+  return {.retry_seconds = 0, .stop_token = stop_token, .site = holder};
 }
 
 class NodeCatalog final : private ApiClient, public SiteCatalog {
