@@ -43,6 +43,12 @@ void check_objects_decided(const SiteState& site, const RequestContext& context,
                               fmt::format("it has no view, and object_count={} that the log lacks", undecided_count));
 }
 
+// A replaced leader's state is a committed prefix. Death is final, and an earlier base only refuses more.
+bool can_read_old_state(const proto::CatalogRequest& request) {
+  return !request.has_command() && request.copies().empty() &&
+         (!request.has_listing() || request.listing().is_locked());
+}
+
 void describe_site(const SiteState& site, const RequestContext& context, proto::CatalogReply& reply) {
   const bool is_described = reply.has_outcome() && reply.outcome().version() == site.version;
   *reply.mutable_version() =
@@ -132,25 +138,33 @@ Locked<const CatalogState> CatalogLeader::read_state() {
   return std::as_const(committed_).lock();
 }
 
-void CatalogLeader::run_decision(const std::function<void(Decision&)>& decide, bool allows_old_state) {
+std::exception_ptr CatalogLeader::make_decision(const std::function<void(Decision&)>& decide, bool allows_old_state,
+                                                CommitWait& wait) {
   std::exception_ptr refusal;
-  std::uint64_t index = 0;
-  bool is_confirmed = false;
-  {
-    Decision decision(*this);
-    try {
-      decide(decision);
-    } catch (const Error& error) {
-      // These claim nothing about the catalog.
-      if (error.get_code() == ErrorCode::kUnavailable || error.get_code() == ErrorCode::kResourceExhausted) throw;
-      refusal = std::current_exception();
-    }
-    index = decision.get_position().index();
-    is_confirmed = decision.has_appended() || (allows_old_state && !refusal);
+  Decision decision(*this);
+  try {
+    decide(decision);
+  } catch (const Error& error) {
+    // These claim nothing about the catalog.
+    if (error.get_code() == ErrorCode::kUnavailable || error.get_code() == ErrorCode::kResourceExhausted)
+      return std::current_exception();
+    refusal = std::current_exception();
   }
-  if (!is_confirmed) log_.confirm_leadership();
-  log_.wait_for_commit(index);
+  wait.index = std::max(wait.index, decision.get_position().index());
+  wait.needs_confirmation |= !decision.has_appended() && (!allows_old_state || refusal);
+  return refusal;
+}
+
+void CatalogLeader::wait_for_outcomes(const CommitWait& wait) {
+  if (wait.needs_confirmation) log_.confirm_leadership();
+  log_.wait_for_commit(wait.index);
   std::ignore = read_state();
+}
+
+void CatalogLeader::run_decision(const std::function<void(Decision&)>& decide, bool allows_old_state) {
+  CommitWait wait;
+  const std::exception_ptr refusal = make_decision(decide, allows_old_state, wait);
+  wait_for_outcomes(wait);
   if (refusal) std::rethrow_exception(refusal);
 }
 
@@ -158,50 +172,67 @@ void CatalogLeader::commit_entry(const Planner& plan) {
   run_decision([&](Decision& decision) { decision.append_entry(plan(decision.get_state())); });
 }
 
-proto::CatalogReply CatalogLeader::handle_request(const RequestContext& context, const proto::CatalogRequest& request) {
-  // A replaced leader's state is a committed prefix. Death is final, and an earlier base only refuses more.
-  const bool allows_old_state =
-      !request.has_command() && request.copies().empty() && (!request.has_listing() || request.listing().is_locked());
+proto::CatalogReply CatalogLeader::decide_request(Decision& decision, const RequestContext& context,
+                                                  const proto::CatalogRequest& request) {
   proto::CatalogReply reply;
-  const auto decide = [&](Decision& decision) {
-    const CatalogState& state = decision.get_state();
-    const proto::DiskListing& listing = request.listing();
-    if (!log_.has_position(listing.watermark())) throw make_watermark_error(context.holder, listing.watermark());
-    check_objects_decided(get_request_site(state, context), context, listing);
-    if (request.is_waiting()) {
-      proto::CatalogEntry entry;
-      entry.add_site_changes()->set_dataset(context.dataset);
-      entry.mutable_site_changes(0)->set_site(context.site);
-      decision.append_entry(entry);
+  const CatalogState& state = decision.get_state();
+  const proto::DiskListing& listing = request.listing();
+  if (!log_.has_position(listing.watermark())) throw make_watermark_error(context.holder, listing.watermark());
+  check_objects_decided(get_request_site(state, context), context, listing);
+  if (request.is_waiting()) {
+    proto::CatalogEntry entry;
+    entry.add_site_changes()->set_dataset(context.dataset);
+    entry.mutable_site_changes(0)->set_site(context.site);
+    decision.append_entry(entry);
+  }
+  if (request.has_command()) {
+    decision.append_entry(plan_command(state, context, request));
+    *reply.mutable_outcome() = describe_outcome(state, context, request.command());
+  }
+  if (!request.copies().empty()) decision.append_entry(plan_copy_binding(state, context, request));
+  decision.append_entry(plan_transfer_recovery(state, context, request));
+  decision.append_entry(plan_imported_checksums(state, context, request.checksums()));
+  if (request.has_listing() && reply.outcome().required_name().empty()) {
+    const auto compare_listing = [&] {
+      return compare_disk(get_request_site(state, context), context.holder, listing);
+    };
+    const DiskComparison disk = compare_listing();
+    const std::uint64_t compared_index = state.get_index();
+    decision.append_entry(plan_synchronization(state, context, listing, disk));
+    if (request.is_confirmation() && !request.has_command()) {
+      decision.skip_commit_wait();
+      return reply;
     }
-    if (request.has_command()) {
-      decision.append_entry(plan_command(state, context, request));
-      *reply.mutable_outcome() = describe_outcome(state, context, request.command());
-    }
-    if (!request.copies().empty()) decision.append_entry(plan_copy_binding(state, context, request));
-    decision.append_entry(plan_transfer_recovery(state, context, request));
-    decision.append_entry(plan_imported_checksums(state, context, request.checksums()));
-    if (request.has_listing() && reply.outcome().required_name().empty()) {
-      const auto compare_listing = [&] {
-        return compare_disk(get_request_site(state, context), context.holder, listing);
-      };
-      const DiskComparison disk = compare_listing();
-      const std::uint64_t compared_index = state.get_index();
-      decision.append_entry(plan_synchronization(state, context, listing, disk));
-      if (request.is_confirmation() && !request.has_command()) return decision.skip_commit_wait();
-      describe_synchronization(state, context, listing, state.get_index() == compared_index ? disk : compare_listing(),
-                               reply);
-      if (listing.is_locked()) request_imported_checksums(state, context, disk, reply);
-    }
-    if (allows_old_state && !decision.has_appended()) decision.limit_to_site(context);
-    describe_site(get_request_site(state, context), context, reply);
-    if (const auto& settings = state.get_dataset(context.dataset).copy_settings; settings.copy_count() > 0) {
-      *reply.mutable_copy_settings() = settings;
-    }
-    *reply.mutable_position() = decision.get_position();
-  };
-  run_decision(decide, allows_old_state);
+    describe_synchronization(state, context, listing, state.get_index() == compared_index ? disk : compare_listing(),
+                             reply);
+    if (listing.is_locked()) request_imported_checksums(state, context, disk, reply);
+  }
+  if (can_read_old_state(request) && !decision.has_appended()) decision.limit_to_site(context);
+  describe_site(get_request_site(state, context), context, reply);
+  if (const auto& settings = state.get_dataset(context.dataset).copy_settings; settings.copy_count() > 0) {
+    *reply.mutable_copy_settings() = settings;
+  }
+  *reply.mutable_position() = decision.get_position();
   return reply;
+}
+
+proto::CatalogReply CatalogLeader::handle_request(const RequestContext& context, const proto::CatalogRequest& request) {
+  proto::CatalogReply reply;
+  run_decision([&](Decision& decision) { reply = decide_request(decision, context, request); },
+               can_read_old_state(request));
+  return reply;
+}
+
+std::vector<std::exception_ptr> CatalogLeader::handle_requests(std::span<const RequestContext> contexts,
+                                                               const proto::CatalogRequest& request) {
+  std::vector<std::exception_ptr> refusals;
+  CommitWait wait;
+  for (const RequestContext& context : contexts) {
+    refusals.push_back(make_decision([&](Decision& decision) { decide_request(decision, context, request); },
+                                     can_read_old_state(request), wait));
+  }
+  wait_for_outcomes(wait);
+  return refusals;
 }
 
 void CatalogLeader::check_watermark(const proto::LogPosition& watermark, const std::string& holder) {

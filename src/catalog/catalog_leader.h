@@ -2,8 +2,10 @@
 
 #include <cstdint>
 #include <deque>
+#include <exception>
 #include <functional>
 #include <memory>
+#include <span>
 #include <vector>
 
 #include "base/guarded.h"
@@ -45,6 +47,11 @@ class CatalogLeader {
   //   kUnavailable      a holder of the site has not been imported yet. Also see CatalogClient.
   proto::CatalogReply handle_request(const RequestContext& context, const proto::CatalogRequest& request);
 
+  // Executes a request without a listing at each of `contexts`, and waits only once for the log. Returns for each the
+  // Error that handle_request would throw, or null. Throws if the wait fails.
+  [[nodiscard]] std::vector<std::exception_ptr> handle_requests(std::span<const RequestContext> contexts,
+                                                                const proto::CatalogRequest& request);
+
   // Throws kDataLoss, with the remedy, if a committed entry that `holder` has seen is not in the log. Takes a round
   // only in that case.
   void check_watermark(const proto::LogPosition& watermark, const std::string& holder);
@@ -63,9 +70,21 @@ class CatalogLeader {
   };
   class Decision;
 
-  // Calls `decide` under the lock of planned_, and returns or rethrows once its outcome holds. With `allows_old_state`,
-  // a success without an entry takes no round.
+  // What must happen before the outcomes of some decisions hold.
+  struct CommitWait {
+    std::uint64_t index = 0;
+    bool needs_confirmation = false;
+  };
+
+  // Calls `decide` under the lock of planned_, extends `wait` to cover its outcome, and returns its refusal or null.
+  // With `allows_old_state`, a success without an entry needs no round.
+  std::exception_ptr make_decision(const std::function<void(Decision&)>& decide, bool allows_old_state,
+                                   CommitWait& wait);
+  void wait_for_outcomes(const CommitWait& wait);
+  // Calls both, and rethrows the refusal.
   void run_decision(const std::function<void(Decision&)>& decide, bool allows_old_state = false);
+  proto::CatalogReply decide_request(Decision& decision, const RequestContext& context,
+                                     const proto::CatalogRequest& request);
 
   CatalogLog& log_;
   Guarded<PlannedState> planned_;

@@ -211,6 +211,20 @@ TEST_F(CatalogLeaderTest, CopiesAndRepetitionsKeepTheVersion) {
   EXPECT_EQ(count_objects(), 1);
 }
 
+TEST_F(CatalogLeaderTest, CommandAtSeveralSitesTakesOneRoundAndIsRefusedPerSite) {
+  run_command({.puts = {{"a", {"x"}}}});
+  run_command({.puts = {{"a", {"y"}}}, .holder = "t", .site = "t"});
+  proto::CatalogRequest request;
+  request.mutable_command()->set_command_id(compute_digest("drop"));
+  request.mutable_command()->set_base_index(log_.get_committed_position().index());
+  request.mutable_command()->add_drops("a");
+  log_.round_count = 0;
+  const std::vector<RequestContext> contexts{{"d", "s"}, {"d", "unknown"}, {"d", "t"}};
+  EXPECT_THAT(leader_.handle_requests(contexts, request), ElementsAre(nullptr, testing::Ne(nullptr), nullptr));
+  EXPECT_EQ(log_.round_count, 1);
+  for (const char* site : {"s", "t"}) EXPECT_EQ(leader_.read_state()->find_site("d", site)->row_count, 0);
+}
+
 TEST_F(CatalogLeaderTest, ConfirmationAndOtherSitesSynchronizationWaitForNoCommit) {
   const Arguments other{.puts = {{"a", {"z"}}}, .holder = "t", .site = "t"};
   run_command(other);

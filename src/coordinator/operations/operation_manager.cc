@@ -19,8 +19,6 @@ namespace {
 
 // Only an entry whose caller has failed waits for this.
 constexpr Milliseconds kFollowInterval{1000};
-// Concurrent drops share the log's commits.
-constexpr std::size_t kDropTaskCount = 128;
 // A round ends once its sites have ended, so the wait only bounds the age of the progress. It doubles, since each round
 // crosses a metered link.
 constexpr Milliseconds kFirstWait{1000};
@@ -365,12 +363,16 @@ void OperationManager::run_sites(ActiveOperation& operation, const proto::SiteOp
   poll_sites(request, region, relay_index, stop_source_.get_token());
 }
 
-proto::SiteStatus OperationManager::drop_partitions(const proto::SiteOperation& operation, const std::string& site) {
+std::vector<proto::SiteStatus> OperationManager::drop_partitions(const proto::RegionOperation& drop) {
+  const proto::SiteOperation& operation = drop.operation();
   const proto::OperationParameters& parameters = operation.parameters();
-  const RequestContext context{.dataset = parameters.dataset(),
-                               .site = site,
-                               .unix_ms = runtime_.get_unix_time().count(),
-                               .is_configured = [&](std::string_view node) { return nodes_.contains(node); }};
+  std::vector<RequestContext> contexts;
+  for (const std::string& site : drop.sites()) {
+    contexts.push_back({.dataset = parameters.dataset(),
+                        .site = site,
+                        .unix_ms = runtime_.get_unix_time().count(),
+                        .is_configured = [&](std::string_view node) { return nodes_.contains(node); }});
+  }
   proto::CatalogRequest request;
   proto::Command& command = *request.mutable_command();
   command.set_command_id(compute_digest(operation.operation_id()));
@@ -378,28 +380,30 @@ proto::SiteStatus OperationManager::drop_partitions(const proto::SiteOperation& 
   command.set_key(parameters.key());
   *command.mutable_drops() = parameters.names();
   command.set_drop_before(parameters.before());
+  std::vector<std::exception_ptr> failures;
   try {
-    catalog_.handle_request(context, request);
-  } catch (const Error& error) {
-    if (error.get_code() == ErrorCode::kFenced) throw;
-    return make_error_status(error.get_code(), error.what());
+    failures = catalog_.handle_requests(contexts, request);
+  } catch (const Error&) {
+    failures.assign(contexts.size(), std::current_exception());
   }
-  proto::SiteStatus status;
-  status.set_state(proto::SiteStatus::STATE_DONE);
-  return status;
+  std::vector<proto::SiteStatus> statuses(failures.size());
+  for (auto&& [failure, status] : std::views::zip(failures, statuses)) {
+    try {
+      if (failure) std::rethrow_exception(failure);
+      status.set_state(proto::SiteStatus::STATE_DONE);
+    } catch (const Error& error) {
+      if (error.get_code() == ErrorCode::kFenced) throw;
+      status = make_error_status(error.get_code(), error.what());
+    }
+  }
+  return statuses;
 }
 
 std::vector<proto::SiteStatus> OperationManager::poll_sites(const proto::RegionOperation& request,
                                                             const RegionConfig* region, std::size_t& relay_index,
                                                             const std::stop_token& stop_token) {
+  if (request.operation().kind() == proto::OPERATION_KIND_DROP) return drop_partitions(request);
   std::vector<proto::SiteStatus> statuses(request.sites_size());
-  if (request.operation().kind() == proto::OPERATION_KIND_DROP) {
-    run_concurrently(runtime_, statuses.size(), kDropTaskCount, [&](std::size_t index) {
-      if (stop_token.stop_requested()) return;
-      statuses[index] = drop_partitions(request.operation(), request.sites(static_cast<int>(index)));
-    });
-    return statuses;
-  }
   if (region == nullptr) {
     std::ranges::fill(statuses, make_error_status(ErrorCode::kInvalidArgument,
                                                   "the site's own node is not in the configuration; exclude the site, "

@@ -84,7 +84,7 @@ class OperationManager {
   std::vector<proto::SiteStatus> poll_sites(const proto::RegionOperation& request, const RegionConfig* region,
                                             std::size_t& relay_index, const std::stop_token& stop_token);
   // Needs no node: the holders free the space when they next synchronize.
-  proto::SiteStatus drop_partitions(const proto::SiteOperation& operation, const std::string& site);
+  std::vector<proto::SiteStatus> drop_partitions(const proto::RegionOperation& drop);
   void store_details(ActiveOperation& operation, const SiteResults& results);
   // Returns false if the results may not have committed.
   bool try_commit_results(ActiveOperation& operation, const SiteResults& results);
