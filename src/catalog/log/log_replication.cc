@@ -48,10 +48,14 @@ void ReplicatedLog::run_peer(const std::string& node) {
     }
     state->peers.at(node).finished_round = call.round;
     if (!state->fence_reason.empty()) return;
+    const std::pair earlier_progress(state->committed_index, state->confirmed_round);
     count_votes(*state);
     advance_members(*state);
     start_peers(*state);
     state->progress_signal.notify_waiters();
+    if (earlier_progress != std::pair(state->committed_index, state->confirmed_round) ||
+        !state->has_working_quorum(QuorumKind::kWrite))
+      state->quorum_signal.notify_waiters();
   }
 }
 

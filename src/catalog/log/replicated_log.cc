@@ -62,6 +62,7 @@ void ReplicatedLog::fence_log(State& state, std::string reason) {
   if (state.fence_reason.empty()) state.fence_reason = std::move(reason);
   state.work_signal.notify_waiters();
   state.progress_signal.notify_waiters();
+  state.quorum_signal.notify_waiters();
 }
 
 void ReplicatedLog::check_fence(const State& state) const {
@@ -89,7 +90,7 @@ std::string ReplicatedLog::describe_commit_error() const {
   return state->has_working_quorum(QuorumKind::kWrite) ? "" : make_quorum_error(*state).what();
 }
 
-void ReplicatedLog::wait_until(Locked<State>& state, const std::function<bool()>& is_done,
+void ReplicatedLog::wait_until(Locked<State>& state, ChangeSignal& signal, const std::function<bool()>& is_done,
                                const std::vector<std::string>& required_nodes) {
   const TaskScope scope({.progress = progress_});
   const Milliseconds deadline = runtime_.get_monotonic_time() + kQuorumTimeout;
@@ -100,13 +101,13 @@ void ReplicatedLog::wait_until(Locked<State>& state, const std::function<bool()>
         (!state->has_working_quorum(QuorumKind::kWrite) || std::ranges::any_of(required_nodes, is_failing))) {
       throw make_quorum_error(*state);
     }
-    state->progress_signal.wait_for_change(state, runtime_, timeout > Milliseconds(0) ? timeout : kQuorumTimeout);
+    signal.wait_for_change(state, runtime_, timeout > Milliseconds(0) ? timeout : kQuorumTimeout);
   }
 }
 
 void ReplicatedLog::wait_until_established() {
   auto state = state_.lock();
-  wait_until(state, [&] { return state->is_established(); });
+  wait_until(state, state->progress_signal, [&] { return state->is_established(); });
 }
 
 void ReplicatedLog::replay_entries(const EntryVisitor& visit_entry) {
@@ -141,7 +142,7 @@ proto::LogPosition ReplicatedLog::append_entry(LogPayload payload) {
 
 void ReplicatedLog::wait_for_commit(std::uint64_t index) {
   auto state = state_.lock();
-  wait_until(state, [&] { return state->committed_index >= index; });
+  wait_until(state, state->quorum_signal, [&] { return state->committed_index >= index; });
 }
 
 std::uint64_t ReplicatedLog::request_round(State& state) {
@@ -152,7 +153,7 @@ std::uint64_t ReplicatedLog::request_round(State& state) {
 void ReplicatedLog::confirm_leadership() {
   auto state = state_.lock();
   const std::uint64_t round = request_round(*state);
-  wait_until(state, [&] { return state->confirmed_round >= round; });
+  wait_until(state, state->quorum_signal, [&] { return state->confirmed_round >= round; });
 }
 
 void ReplicatedLog::wait_for_timeline(std::string_view server) {
@@ -165,7 +166,7 @@ void ReplicatedLog::wait_for_timeline(std::string_view server) {
   };
   if (is_committed()) return;
   request_round(*state);
-  wait_until(state, is_committed, {kJobStoreNode});
+  wait_until(state, state->progress_signal, is_committed, {kJobStoreNode});
 }
 
 proto::LogPosition ReplicatedLog::get_committed_position() const {
@@ -189,7 +190,8 @@ void ReplicatedLog::change_members(const std::vector<std::string>& relays) {
   nodes.insert(kJobStoreNode);
   try {
     wait_until(
-        state, [&] { return state->is_established() && list_member_nodes(state->get_epoch_entry()) == nodes; }, relays);
+        state, state->progress_signal,
+        [&] { return state->is_established() && list_member_nodes(state->get_epoch_entry()) == nodes; }, relays);
   } catch (const Error&) {
     state->requested_relays.reset();
     throw;

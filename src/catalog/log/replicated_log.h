@@ -147,11 +147,14 @@ class ReplicatedLog final : public CatalogLog {
     // For the peers' tasks, and for the callers.
     ChangeSignal work_signal;
     ChangeSignal progress_signal;
+    // For the callers that wait for committed_index or confirmed_round. Every site may be one, so a reply that advances
+    // neither does not wake them.
+    ChangeSignal quorum_signal;
   };
 
   // Waits until `is_done`. Gives up once the failing members have left no quorum for kQuorumTimeout, or a failing node
   // is among `required_nodes`.
-  void wait_until(Locked<State>& state, const std::function<bool()>& is_done,
+  void wait_until(Locked<State>& state, ChangeSignal& signal, const std::function<bool()>& is_done,
                   const std::vector<std::string>& required_nodes = {});
   [[nodiscard]] static Error make_quorum_error(const State& state);
   // Requires of each member a reply to `round`, and the entries up to `committed_index`.
