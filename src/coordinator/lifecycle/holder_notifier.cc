@@ -15,10 +15,20 @@
 namespace coreset {
 namespace {
 
-// A command's own holder confirms within about one interval, so the first call waits as long.
+// The first call waits as long, since the holder may be about to synchronize.
 constexpr Milliseconds kPollInterval{250};
+// An ingest confirms the deletions of its own commit, which takes a round trip from its site and another commit.
+constexpr Milliseconds kIngestConfirmationWait{2000};
 // Bounds the rate and not the open calls, so that unresponsive nodes do not block the others.
 constexpr std::size_t kMaxCallCountPerPoll = 64;
+
+// Whether the entry that last gave the holder something to delete was an ingest at that holder, and purged nothing.
+bool is_confirmed_by_ingest(const SiteState& site, const std::string& node, const HolderRecord& holder) {
+  return !holder.has_pending_purge() && !site.partitions.empty() &&
+         std::ranges::any_of(site.partitions.back().copies, [&](const PartitionCopy& copy) {
+           return copy.holder == node && copy.bound_index == holder.garbage_index;
+         });
+}
 
 }  // namespace
 
@@ -34,7 +44,9 @@ void HolderNotifier::update_notifications() {
         notification.sites.push_back(name);
         if (holder.garbage_index <= notification.garbage_index) continue;
         // Further entries must not postpone a call that is already due.
-        const Milliseconds time = runtime_.get_monotonic_time() + kPollInterval;
+        const Milliseconds time =
+            runtime_.get_monotonic_time() +
+            (is_confirmed_by_ingest(site, node, holder) ? kIngestConfirmationWait : kPollInterval);
         notification.retry_time = notification.garbage_index == 0 ? time : std::min(notification.retry_time, time);
         notification.garbage_index = holder.garbage_index;
         notification.retry_delay = {};
