@@ -103,7 +103,9 @@ const CommandRegistration kExportLabels("export-labels", [](CLI::App& command) {
 
 LabelExportResult export_site_labels(const ExportOptions& options, const std::stop_token& stop_token) {
   check_labels_path(options.output_path);
-  ApiClient client = options.client.create_site_client(options.site, stop_token);
+  const ClusterConfig config = load_cluster_config(options.client.config_path);
+  ApiClient client(config,
+                   {.retry_seconds = options.client.retry_seconds, .stop_token = stop_token, .site = options.site});
   const std::string& site = options.get_labeled_site();
   const Json report =
       client.send_request("GET", fmt::format("{}/report.json?site={}&partition_limit=0",
@@ -112,7 +114,6 @@ LabelExportResult export_site_labels(const ExportOptions& options, const std::st
                  "cannot export labels: job_id={0} has kind={1}, expected assign; run `coreset assign {0}` and export "
                  "the job that it prints",
                  options.job_id, report.at("kind").get<std::string>());
-  const ClusterConfig config = load_cluster_config(options.client.config_path);
   SegmentStore store = open_holder_store(config, options.site, options.replica_of, &client);
   check_output_at_all_sites(options.output_path, config);
   LabelExportRequest request = make_request(report, options.output_path);

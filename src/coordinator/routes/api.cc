@@ -174,7 +174,7 @@ HttpResponse get_report(const Call& call) {
   };
   versions.erase(std::remove_if(versions.begin(), versions.end(), is_hidden), versions.end());
   Json report = encode_full_report(call, record);
-  if (caller.is_reader) return make_json_response(report);
+  if (caller.is_reader && caller.site == nullptr) return make_json_response(report);
   return make_json_response({{"job_id", report["job_id"]},
                              {"kind", report["kind"]},
                              {"source_job_id", report["source_job_id"]},
