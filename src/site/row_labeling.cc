@@ -7,6 +7,7 @@
 #include <optional>
 
 #include "algorithm/analytics/label_summary.h"
+#include "algorithm/analytics/previous_centers.h"
 #include "algorithm/clusters/center_arithmetic.h"
 #include "base/hash.h"
 #include "base/matrix_operations.h"
@@ -138,7 +139,8 @@ class LabelingPass {
         labeler_(task.setup, task.transform, task.centers.centers(), task.setup.has_float64_centers()),
         header_(snapshot.make_label_header()) {
     if (task.centers.has_previous_transform()) {
-      previous_labeler_.emplace(task.setup, task.centers.previous_transform(), task.centers.previous_centers(),
+      previous_labeler_.emplace(task.setup, task.centers.previous_transform(),
+                                decode_previous_centers(task.centers, task.setup.dimension()),
                                 task.centers.has_float64_previous_centers());
       moves_.emplace(std::max(labeler_.get_center_count(), previous_labeler_->get_center_count()));
     }

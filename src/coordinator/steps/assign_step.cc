@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "algorithm/analytics/label_summary.h"
+#include "algorithm/analytics/previous_centers.h"
 #include "algorithm/budget/scan_budget.h"
 #include "base/bytes.h"
 #include "base/matrix_operations.h"
@@ -24,8 +25,9 @@ void deliver_centers(JobOperation& operation, const RegionClients& regions,
   proto::AssignCenters centers;
   centers.set_centers(encode_centers(sources.source->result, sources.source->centers));
   if (sources.comparison != nullptr) {
-    centers.set_previous_centers(encode_centers(sources.comparison->result, sources.comparison->centers));
     centers.set_has_float64_previous_centers(sources.comparison->result.has_float64_centers());
+    encode_previous_centers(encode_centers(sources.comparison->result, sources.comparison->centers),
+                            sources.comparison->centers.get_dimension(), centers);
     *centers.mutable_previous_transform() = sources.comparison->result.transform();
     centers.mutable_previous_transform()->set_should_skip_zero_vectors(centers.previous_transform().should_normalize());
   }
