@@ -1,21 +1,22 @@
 #include "algorithm/clusters/cluster_moments.h"
 
 #include <algorithm>
-#include <cmath>
+#include <array>
+#include <iterator>
 #include <numeric>
 #include <utility>
 
 #include "algorithm/clusters/cluster_groups.h"
 #include "base/error.h"
 #include "base/parallel.h"
-#include "kernels/distance_lanes.h"
+#include "kernels/row_batches.h"
 
 namespace coreset {
 namespace {
 
 // Larger clusters are summed in parallel blocks of this many rows.
 constexpr std::size_t kBlockRowCount = 2048;
-constexpr std::size_t kPrefetchRowCount = 4;
+constexpr std::size_t kBatchRowCount = 8;
 // Each group of clusters takes a pass over the windows, and 16 bytes per value between them.
 constexpr std::size_t kMaxGroupValueCount = std::size_t{1} << 24;
 
@@ -30,21 +31,27 @@ void add_rows(RowView points, std::span<const double> weights, std::span<const f
   // A local copy shares no cache line with the other blocks' sums.
   PartialSums sums = std::move(output);
   sums.differences.resize(points.dimension);
-  Matrix buffer = points.make_buffer();
-  for (std::size_t index = 0; index < rows.size(); ++index) {
-    if (index + kPrefetchRowCount < rows.size()) {
-      const std::size_t later_row = rows[index + kPrefetchRowCount];
-      points.prefetch_row(rows, index + kPrefetchRowCount);
-      __builtin_prefetch(&weights[later_row]);
-      if (!costs.empty()) __builtin_prefetch(&costs[later_row]);
+  Matrix buffer = points.make_buffer(kBatchRowCount);
+  std::array<const float*, kBatchRowCount> batch_values{};
+  std::array<double, kBatchRowCount> batch_weights{};
+  const auto prefetch_row = [&](std::size_t index) {
+    if (index >= rows.size()) return;
+    points.prefetch_row(rows, index);
+    __builtin_prefetch(&weights[rows[index]]);
+    if (!costs.empty()) __builtin_prefetch(&costs[rows[index]]);
+  };
+  for (std::size_t index = 0; index < kBatchRowCount; ++index) prefetch_row(index);
+  for (std::size_t first = 0; first < rows.size(); first += kBatchRowCount) {
+    const std::size_t count = std::min(kBatchRowCount, rows.size() - first);
+    for (std::size_t slot = 0; slot < count; ++slot) {
+      prefetch_row(first + slot + kBatchRowCount);
+      const std::size_t row = rows[first + slot];
+      batch_values[slot] = points.read_row(row, buffer, slot).data();
+      batch_weights[slot] = weights[row];
+      sums.weight += weights[row];
+      if (!costs.empty()) sums.cost += weights[row] * costs[row];
     }
-    const double weight = weights[rows[index]];
-    const std::span<const float> row = points.read_row(rows[index], buffer);
-    sums.weight += weight;
-    if (!costs.empty()) sums.cost += weight * costs[rows[index]];
-    for (std::size_t column = 0; column < row.size(); ++column) {
-      sums.differences[column] = std::fma(weight, row[column] - origin[column], sums.differences[column]);
-    }
+    add_weighted_differences(std::span(batch_values).first(count), batch_weights, origin, sums.differences);
   }
   output = std::move(sums);
 }
@@ -131,6 +138,35 @@ void visit_moments(RowView points, std::span<const float> costs, std::size_t clu
       });
     } while (end_row < points.row_count);
   }
+}
+
+std::optional<RowMoments> update_moments(RowView points, std::span<const float> costs, WeightedIndexes rows,
+                                         std::span<const std::size_t> previous_rows,
+                                         std::span<const double> previous_mean) {
+  std::vector<std::size_t> added_rows;
+  std::vector<std::size_t> removed_rows;
+  std::ranges::set_difference(rows.indexes, previous_rows, std::back_inserter(added_rows));
+  const std::size_t removed_count = previous_rows.size() + added_rows.size() - rows.indexes.size();
+  if (added_rows.size() + removed_count >= std::min(rows.indexes.size() / 2, kBlockRowCount)) return std::nullopt;
+  std::ranges::set_difference(previous_rows, rows.indexes, std::back_inserter(removed_rows));
+  const auto sum_rows = [&](std::span<const std::size_t> changed_rows) {
+    PartialSums sums;
+    points.request_rows(changed_rows);
+    add_rows(points, rows.weights, {}, changed_rows, previous_mean, sums);
+    return sums;
+  };
+  const PartialSums added = sum_rows(added_rows);
+  const PartialSums removed = sum_rows(removed_rows);
+  RowMoments moments{.mean = {std::from_range, previous_mean}};
+  for (const std::size_t row : rows.indexes) {
+    moments.weight += rows.weights[row];
+    moments.cost += rows.weights[row] * costs[row];
+  }
+  // The previous mean's error is multiplied by the ratio of the two weights.
+  if (removed.weight >= moments.weight / 2) return std::nullopt;
+  for (std::size_t column = 0; column < points.dimension; ++column)
+    moments.mean[column] += (added.differences[column] - removed.differences[column]) / moments.weight;
+  return moments;
 }
 
 ClusterMoments compute_cluster_moments(RowView points, std::span<const double> weights, const Assignment& assignment,

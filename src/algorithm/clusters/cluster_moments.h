@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -44,6 +45,12 @@ struct WeightedIndexes {
 void visit_moments(RowView points, std::span<const float> costs, std::size_t cluster_count,
                    const std::function<WeightedIndexes(std::size_t cluster)>& get_rows,
                    const std::function<void(std::size_t cluster, const RowMoments& moments)>& visit);
+
+// Returns the moments of `rows` from the mean of `previous_rows`, reading only the rows that are not in both. Returns
+// nothing if that would save little time or lose precision. The mean has the rounding errors of the previous one.
+std::optional<RowMoments> update_moments(RowView points, std::span<const float> costs, WeightedIndexes rows,
+                                         std::span<const std::size_t> previous_rows,
+                                         std::span<const double> previous_mean);
 
 // Returns each cluster's sum of weight^2 * cost. Over the cluster's weight, that is its sampling noise: the expected
 // gain on the sample of moving its center from the true mean to the sample's.

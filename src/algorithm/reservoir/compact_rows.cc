@@ -73,7 +73,11 @@ struct CompactRows::State final : RowDecoder {
   }
 
   void prefetch_row(std::size_t index, std::size_t later_index) const override {
-    if (!source) __builtin_prefetch(&references[later_index]);
+    if (!source) {
+      // A reference may span two cache lines.
+      __builtin_prefetch(&references[later_index]);
+      __builtin_prefetch(&references[later_index].scale);
+    }
     const auto [codes, origins, origin_index, scale] = get_reference(index);
     if (codes != nullptr) prefetch_values<std::int8_t>({codes, zeros.size()});
     if (origins != nullptr) origins->prefetch_row(std::array{origin_index}, 0);

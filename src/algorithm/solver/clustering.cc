@@ -1,6 +1,7 @@
 #include "algorithm/solver/clustering.h"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "algorithm/clusters/center_arithmetic.h"
@@ -14,6 +15,13 @@ constexpr double kMinResolvedCostFraction = 0x1p-10;
 
 }  // namespace
 
+void Clustering::sort_rows() {
+  sorted_weights_ = std::make_shared<const std::vector<double>>(
+      std::from_range,
+      tracker_.sort_rows() | std::views::transform([&](std::size_t row) { return rows_.weights[row]; }));
+  rows_ = {tracker_.get_points(), *sorted_weights_};
+}
+
 void Clustering::measure_clusters(const Assignment& assignment, Float64MatrixView centers) {
   const std::size_t k = centers.row_count;
   if (k != get_cluster_count()) {
@@ -23,17 +31,20 @@ void Clustering::measure_clusters(const Assignment& assignment, Float64MatrixVie
     clusters_ = {std::vector<double>(k), Float64Matrix(k, centers.dimension), std::vector<double>(k)};
   }
   const std::optional<ClusterRows> previous = std::exchange(members_, group_rows_by_label(assignment.labels, k));
+  std::vector<std::uint8_t> needs_all_rows(k);
   run_parallel(k, [&](std::size_t cluster) {
-    const bool is_unchanged = previous && clusters_.weights[cluster] > 0 &&
-                              std::ranges::equal(previous->get_items(cluster), get_members(cluster));
-    has_changed_[cluster] = is_unchanged ? 0 : 1;
+    const bool had_rows = previous && clusters_.weights[cluster] > 0;
+    has_changed_[cluster] = had_rows && std::ranges::equal(previous->get_items(cluster), get_members(cluster)) ? 0 : 1;
+    if (!has_changed(cluster)) return;
+    if (!had_rows || !try_update_moments(cluster, previous->get_items(cluster), assignment, centers.get_row(cluster)))
+      needs_all_rows[cluster] = 1;
   });
-  const auto get_changed_rows = [&](std::size_t cluster) {
-    return has_changed_[cluster] != 0 ? WeightedIndexes{get_members(cluster), rows_.weights} : WeightedIndexes{};
+  const auto get_needed_rows = [&](std::size_t cluster) {
+    return needs_all_rows[cluster] != 0 ? WeightedIndexes{get_members(cluster), rows_.weights} : WeightedIndexes{};
   };
-  visit_moments(rows_.points, assignment.costs, k, get_changed_rows,
+  visit_moments(rows_.points, assignment.costs, k, get_needed_rows,
                 [&](std::size_t cluster, const RowMoments& moments) {
-                  if (has_changed_[cluster] != 0) store_moments(cluster, moments, centers.get_row(cluster));
+                  if (needs_all_rows[cluster] != 0) store_moments(cluster, moments, centers.get_row(cluster));
                 });
   mean_weight_ = sum_values(clusters_.weights) / static_cast<double>(k);
   cost_ = sum_values(clusters_.costs) + sum_values(normalization_costs_);
@@ -54,6 +65,20 @@ void Clustering::round_cluster_center(std::size_t cluster, std::span<double> cen
   if (is_cosine_) normalize_center(center);
   const double weight = clusters_.weights[cluster] > 0 ? clusters_.weights[cluster] : mean_weight_;
   round_center(center, kMaxRoundingCost * get_mean_cluster_cost() / weight);
+}
+
+bool Clustering::try_update_moments(std::size_t cluster, std::span<const std::size_t> previous_rows,
+                                    const Assignment& assignment, std::span<const double> center) {
+  const std::optional<RowMoments> moments =
+      update_moments(rows_.points, assignment.costs, {get_members(cluster), rows_.weights}, previous_rows,
+                     clusters_.means.get_row(cluster));
+  if (!moments) return false;
+  const double previous_cost = clusters_.costs[cluster];
+  const double cost = moments->cost - moments->weight * compute_float64_cost(center, moments->mean);
+  // The rounding errors of a wider cluster's mean may matter to a tight one, and the mean of identical rows is exact.
+  if (cost <= std::max(previous_cost, moments->cost) / 4) return false;
+  store_moments(cluster, *moments, center);
+  return true;
 }
 
 void Clustering::store_moments(std::size_t cluster, const RowMoments& moments, std::span<const double> center) {

@@ -3,6 +3,7 @@
 #include <cmath>
 #include <cstddef>
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <span>
 #include <vector>
@@ -53,6 +54,9 @@ class Clustering {
   const Assignment& assign_rows(Float64MatrixView centers) { return tracker_.update(centers); }
   void measure_clusters(const Assignment& assignment, Float64MatrixView centers);
 
+  // Applies NearestCenterTracker::sort_rows() to get_rows(). Call it before the first measure_clusters().
+  void sort_rows();
+
   // Like a first update(), with a likely center for each row.
   void start_from_hints(Float64MatrixView centers, std::span<const std::uint32_t> hints) {
     measure_clusters(tracker_.assign(centers, hints), centers);
@@ -96,9 +100,13 @@ class Clustering {
   void round_cluster_center(std::size_t cluster, std::span<double> center) const;
 
  private:
+  // Returns false if all rows of the cluster must be read.
+  bool try_update_moments(std::size_t cluster, std::span<const std::size_t> previous_rows, const Assignment& assignment,
+                          std::span<const double> center);
   void store_moments(std::size_t cluster, const RowMoments& moments, std::span<const double> center);
 
   WeightedView rows_;
+  std::shared_ptr<const std::vector<double>> sorted_weights_;
   bool is_cosine_;
   NearestCenterTracker tracker_;
   std::optional<ClusterRows> members_;

@@ -46,7 +46,10 @@ LocalSearch::LocalSearch(WeightedView rows, Solution start, RandomStream random,
       best_{.iteration_count = start.iteration_count, .relocation_count = start.relocation_count} {
   for (std::size_t center = 0; is_cosine && center < centers_.get_row_count(); ++center)
     normalize_center(centers_.get_row(center));
-  move_centers(clustering_.assign_rows(centers_));
+  clustering_.assign_rows(centers_);
+  // With fewer centers, each iteration searches all rows, which is fastest in their stored order.
+  if (centers_.get_row_count() > 2 * kSearchedCentersPerRow) clustering_.sort_rows();
+  move_centers(clustering_.get_tracker().get_assignment());
 }
 
 LocalSearch& LocalSearch::run_iterations(std::size_t max_iteration_count) {

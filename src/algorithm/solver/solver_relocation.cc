@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 #include <optional>
 #include <ranges>
 #include <utility>
@@ -11,6 +12,7 @@
 #include "base/random.h"
 #include "kernels/distance.h"
 #include "kernels/distance_lanes.h"
+#include "kernels/row_batches.h"
 
 namespace coreset {
 namespace {
@@ -24,8 +26,7 @@ struct Member {
   std::size_t row;
   double weight;  // A fraction of the cluster's weight, so that float32 sums cannot overflow.
   std::uint32_t second_center;
-  std::span<const float> residual;  // From the cluster's mean.
-  float cost;                       // The residual's squared norm.
+  float cost;  // The squared distance from the cluster's mean.
 };
 
 void add_multiple(std::span<const float> values, double factor, std::span<float> sums) {
@@ -62,22 +63,8 @@ class ClusterAnalysis {
     rows.points.request_rows(members_ | std::views::transform(&Member::row));
     for (Member& member : members_) member.second_center = tracker.get_second_center(member.row);
 
-    const std::vector<float> origin(mean_.begin(), mean_.end());
-    std::vector<float> offset(mean_.size());
-    std::ranges::transform(mean_, origin, offset.begin(), std::minus());
-    residuals_ = Matrix(members_.size(), mean_.size());
-    Matrix buffer = rows.points.make_buffer();
-    for (std::size_t index = 0; index < members_.size(); ++index) {
-      rows.points.prefetch_row(members_ | std::views::transform(&Member::row), index + kPrefetchRowCount);
-      Member& member = members_[index];
-      const std::span<const float> values = rows.points.read_row(member.row, buffer);
-      const std::span<float> residual = residuals_.get_row(index);
-      for (std::size_t column = 0; column < values.size(); ++column)
-        residual[column] = (values[column] - origin[column]) - offset[column];
-      member.residual = residual;
-      member.cost = compute_squared_norm(residual);
-      mean_cost_ += member.weight * member.cost;
-    }
+    std::ranges::sort(members_, {}, [](const Member& member) { return std::pair(member.second_center, member.row); });
+    load_residuals(rows.points);
   }
 
   void estimate_split(RelocationEstimate& estimate) {
@@ -96,20 +83,23 @@ class ClusterAnalysis {
   }
 
   void estimate_removal(RelocationEstimate& estimate) {
-    std::ranges::sort(members_, {}, [](const Member& member) { return std::pair(member.second_center, member.row); });
     double loss = -normalization_cost_ / weight_;
     double receiver_weight = -1;
-    for (auto member = members_.begin(); member != members_.end();) {
-      const std::uint32_t center = member->second_center;
+    std::ranges::iota(selected_, 0U);
+    for (std::size_t begin = 0, end = 0; begin < members_.size(); begin = end) {
+      const std::uint32_t center = members_[begin].second_center;
+      while (end < members_.size() && members_[end].second_center == center) ++end;
+      if (end < members_.size()) prefetch_values(clusters_.means.get_row(members_[end].second_center));
       const std::span<const double> second_mean = clusters_.means.get_row(center);
       std::transform(second_mean.begin(), second_mean.end(), mean_.begin(), direction_.begin(), std::minus());
-      std::ranges::fill(sums_, 0.0F);
+      const std::span<const std::uint32_t> group = std::span(selected_).subspan(begin, end - begin);
+      compute_squared_distances(direction_, residuals_, group, products_);
       double moved_weight = 0;
-      for (; member != members_.end() && member->second_center == center; ++member) {
-        loss += member->weight * (compute_squared_distance(member->residual, direction_) - member->cost);
-        add_multiple(member->residual, member->weight, sums_);
-        moved_weight += member->weight;
+      for (const std::uint32_t index : group) {
+        loss += members_[index].weight * (products_[index - begin] - members_[index].cost);
+        moved_weight += members_[index].weight;
       }
+      sum_weighted_rows(residuals_, rounded_weights_, group, sums_);
       add_multiple(direction_, -moved_weight, sums_);
       if (moved_weight > 0) {
         const double new_weight = moved_weight + clusters_.weights[center] / weight_;
@@ -132,6 +122,31 @@ class ClusterAnalysis {
     double squared_length;
     double gain;
   };
+
+  void load_residuals(RowView points) {
+    const std::vector<float> origin(mean_.begin(), mean_.end());
+    std::vector<float> offset(mean_.size());
+    std::ranges::transform(mean_, origin, offset.begin(), std::minus());
+    residuals_ = Matrix(members_.size(), mean_.size());
+    rounded_weights_.resize(members_.size());
+    products_.resize(members_.size());
+    selected_.resize(members_.size());
+    Matrix buffer = points.make_buffer();
+    const auto rows = members_ | std::views::transform(&Member::row);
+    for (std::size_t index = 0; index < std::min(kPrefetchRowCount, members_.size()); ++index)
+      points.prefetch_row(rows, index);
+    for (std::size_t index = 0; index < members_.size(); ++index) {
+      points.prefetch_row(rows, index + kPrefetchRowCount);
+      Member& member = members_[index];
+      const std::span<const float> values = points.read_row(member.row, buffer);
+      const std::span<float> residual = residuals_.get_row(index);
+      for (std::size_t column = 0; column < values.size(); ++column)
+        residual[column] = (values[column] - origin[column]) - offset[column];
+      member.cost = compute_squared_norm(residual);
+      rounded_weights_[index] = static_cast<float>(member.weight);
+    }
+    for (const Member& member : members_) mean_cost_ += member.weight * member.cost;
+  }
 
   // Of a cluster whose mean is origin + factor * offset.
   [[nodiscard]] double compute_normalization_cost(double weight, std::span<const double> origin, double factor,
@@ -161,31 +176,33 @@ class ClusterAnalysis {
     members_.resize(count);
   }
 
-  const Member& draw_member_by_cost() {
+  std::size_t draw_member_by_cost() {
     double remaining_cost = random_.draw_uniform() * mean_cost_;
-    for (const Member& member : members_) {
-      remaining_cost -= member.weight * member.cost;
-      if (remaining_cost < 0) return member;
+    for (std::size_t index = 0; index < members_.size(); ++index) {
+      remaining_cost -= members_[index].weight * members_[index].cost;
+      if (remaining_cost < 0) return index;
     }
-    return members_.back();
+    return members_.size() - 1;
   }
 
   // Separates the rows whose product with direction_ exceeds `threshold`, and sets direction_ to their mean. Only that
   // outer part is summed: the other part follows from the cluster's mean.
   std::optional<Cut> cut_members(double threshold) {
-    std::ranges::fill(sums_, 0.0F);
+    compute_dot_products(direction_, residuals_, products_);
     double outer_weight = 0;
     double inner_weight = 0;
-    for (const Member& member : members_) {
-      if (compute_dot_product(member.residual, direction_) > threshold) {
-        add_multiple(member.residual, member.weight, sums_);
-        outer_weight += member.weight;
-      } else {
-        inner_weight += member.weight;
-      }
+    std::size_t outer_count = 0;
+    // A branch would be unpredictable.
+    for (std::uint32_t index = 0; index < members_.size(); ++index) {
+      const auto is_outer = static_cast<std::uint32_t>(products_[index] > threshold);
+      selected_[outer_count] = index;
+      outer_count += is_outer;
+      outer_weight += members_[index].weight * is_outer;
+      inner_weight += members_[index].weight * (1 - is_outer);
     }
     // A heavy outer part sums to almost zero, and rounding errors would dominate the inner part's mean.
     if (outer_weight < 1e-30 || inner_weight < 1e-4 * outer_weight) return std::nullopt;
+    sum_weighted_rows(residuals_, rounded_weights_, std::span(selected_).first(outer_count), sums_);
     const auto outer_factor = static_cast<float>(1 / outer_weight);
     for (std::size_t column = 0; column < sums_.size(); ++column) direction_[column] = sums_[column] * outer_factor;
     const double ratio = outer_weight / inner_weight;
@@ -199,9 +216,9 @@ class ClusterAnalysis {
 
   // Runs 2-means from a cut at `cut_fraction` of the way from the mean to a random row.
   void try_split(double cut_fraction, int iteration_count, RelocationEstimate& estimate) {
-    const Member& start = draw_member_by_cost();
-    std::ranges::copy(start.residual, direction_.begin());
-    double threshold = cut_fraction * start.cost;
+    const std::size_t start = draw_member_by_cost();
+    std::ranges::copy(residuals_.get_row(start), direction_.begin());
+    double threshold = cut_fraction * members_[start].cost;
     double previous_ratio = 0;
     for (int iteration = 0; iteration < iteration_count; ++iteration) {
       const std::optional<Cut> cut = cut_members(threshold);
@@ -224,8 +241,12 @@ class ClusterAnalysis {
   double weight_;
   double normalization_cost_;
   RandomStream random_;
-  std::vector<Member> members_;
-  Matrix residuals_;
+  std::vector<Member> members_;  // In order of their second centers.
+  // These have one entry for each member.
+  Matrix residuals_;  // From the cluster's mean.
+  std::vector<float> rounded_weights_;
+  std::vector<float> products_;
+  std::vector<std::uint32_t> selected_;
   double mean_cost_ = 0;
   Buffer<float> sums_;
   Buffer<float> direction_;
@@ -282,6 +303,8 @@ double measure_neighbor_gain(const Clustering& clustering, const CenterSet& cent
   double gain = 0;
   points.request_rows(neighbor_rows);
   Matrix buffer = points.make_buffer();
+  for (std::size_t index = 0; index < std::min(kPrefetchRowCount, neighbor_rows.size()); ++index)
+    points.prefetch_row(neighbor_rows, index);
   for (std::size_t index = 0; index < neighbor_rows.size(); ++index) {
     points.prefetch_row(neighbor_rows, index + kPrefetchRowCount);
     const std::size_t row = neighbor_rows[index];
@@ -319,6 +342,20 @@ RelocationEstimate estimate_relocation(const Clustering& clustering, std::size_t
   return estimate;
 }
 
+// Returns the clusters in order of their median rows. If the rows are sorted, consecutive clusters read the same rows
+// and means.
+std::vector<std::uint32_t> order_clusters(const Clustering& clustering) {
+  const std::size_t k = clustering.get_cluster_count();
+  std::vector<std::uint32_t> clusters(k);
+  std::ranges::iota(clusters, 0U);
+  std::vector<std::uint32_t> keys(k);
+  for (const std::uint32_t cluster : clusters) {
+    const std::span<const std::size_t> rows = clustering.get_members(cluster);
+    if (!rows.empty()) keys[cluster] = rows[rows.size() / 2] * k / clustering.get_rows().weights.size();
+  }
+  return sort_by_label(clusters, keys, k);
+}
+
 template <typename Key>
 std::vector<std::uint32_t> sort_clusters(std::span<const RelocationEstimate> estimates, const Key& get_key) {
   std::vector<std::pair<double, std::uint32_t>> entries;
@@ -340,8 +377,9 @@ CenterSet make_split_center(const Clustering& clustering, std::size_t cluster, c
 std::vector<RelocationEstimate> estimate_relocations(const Clustering& clustering, std::uint64_t seed) {
   std::vector<RelocationEstimate> estimates(clustering.get_cluster_count());
   const ClusterRows neighbors = list_neighbor_rows(clustering);
-  run_parallel(estimates.size(), [&](std::size_t cluster) {
-    estimates[cluster] = estimate_relocation(clustering, cluster, neighbors, seed);
+  const std::vector<std::uint32_t> clusters = order_clusters(clustering);
+  run_parallel(clusters.size(), [&](std::size_t index) {
+    estimates[clusters[index]] = estimate_relocation(clustering, clusters[index], neighbors, seed);
   });
   return estimates;
 }

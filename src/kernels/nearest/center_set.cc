@@ -11,6 +11,7 @@
 #include "base/parallel.h"
 #include "kernels/distance.h"
 #include "kernels/distance_lanes.h"
+#include "kernels/row_batches.h"
 
 namespace coreset {
 namespace {
@@ -64,6 +65,15 @@ float CenterSet::compute_offset_cost(std::span<const float> row, std::size_t cen
         (load_lanes(&row[index], count) - load_lanes(&origin[index], count)) - load_lanes(&offset[index], count);
     return _mm256_fmadd_ps(difference, difference, sums);
   });
+}
+
+void CenterSet::compute_costs(std::span<const float> row, std::span<const std::uint32_t> centers,
+                              std::span<float> costs) const {
+  compute_squared_distances(row, origins_, centers, costs);
+  if (offsets_.row_count == 0) return;
+  for (std::size_t index = 0; index < centers.size(); ++index) {
+    if (offset_norms_[centers[index]] != 0) costs[index] = compute_offset_cost(row, centers[index]);
+  }
 }
 
 float CenterSet::compute_movement(const CenterSet& other, std::size_t center) const {

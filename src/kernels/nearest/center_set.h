@@ -35,6 +35,8 @@ class CenterSet {
     return offset_norms_[center] == 0 ? compute_squared_distance(row, origins_.get_row(center))
                                       : compute_offset_cost(row, center);
   }
+  // Sets costs[i] to compute_cost(row, centers[i]), in less time.
+  void compute_costs(std::span<const float> row, std::span<const std::uint32_t> centers, std::span<float> costs) const;
   // Returns the squared distance between the centers with index `center` here and in `other`.
   [[nodiscard]] float compute_movement(const CenterSet& other, std::size_t center) const;
   // Equal checksums mean that the two centers give every row the same cost.

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <functional>
-#include <limits>
 #include <numeric>
 #include <ranges>
 #include <utility>
@@ -25,10 +24,18 @@ constexpr float kLostCostRatio = 1.03F;
 constexpr std::size_t kMinHintedRowsPerCenter = 24;
 constexpr std::size_t kBlockRowCount = 512;
 constexpr std::size_t kPrefetchRowCount = 3;
-constexpr float kInfiniteCost = std::numeric_limits<float>::infinity();
 
 // A row's label and alternatives.
 using Candidates = std::array<std::uint32_t, 1 + std::tuple_size_v<Alternatives>>;
+
+template <typename T>
+void permute_values(std::span<const std::uint32_t> order, Buffer<T>& values) {
+  Buffer<T> permuted(values.size());
+  run_parallel_blocks(order.size(), 8 * kBlockRowCount, [&](std::size_t begin, std::size_t end) {
+    for (std::size_t index = begin; index < end; ++index) permuted[index] = values[order[index]];
+  });
+  values = std::move(permuted);
+}
 
 }  // namespace
 
@@ -36,22 +43,30 @@ using Candidates = std::array<std::uint32_t, 1 + std::tuple_size_v<Alternatives>
 class NearestCenterTracker::Successors {
  public:
   Successors(const CenterIndex& previous, const CenterSet& centers, std::span<const std::uint32_t> far_centers)
-      : first_(previous.get_centers().get_count(), kNoCenter), next_(centers.get_count(), kNoCenter) {
+      : first_(previous.get_centers().get_count() + 1, kNoCenter), next_(centers.get_count(), kNoCenter) {
     const Assignment predecessors = previous.find_nearest(gather_rows(centers.get_origins(), far_centers));
     for (const auto [center, predecessor] : std::views::zip(far_centers, predecessors.labels)) {
       if (center != predecessor) next_[center] = std::exchange(first_[predecessor], center);
     }
   }
 
-  // These return kNoCenter at the end of a list.
-  [[nodiscard]] std::uint32_t get_first(std::uint32_t predecessor) const {
-    return predecessor == kNoCenter ? kNoCenter : first_[predecessor];
+  // These return kNoCenter at the end of a list. `predecessor` may be any number.
+  [[nodiscard]] std::uint32_t get_first(std::size_t predecessor) const {
+    return first_[std::min(predecessor, first_.size() - 1)];
   }
   [[nodiscard]] std::uint32_t get_next(std::uint32_t successor) const { return next_[successor]; }
 
  private:
   std::vector<std::uint32_t> first_;
   std::vector<std::uint32_t> next_;
+};
+
+// Room for the distinct centers that a row is compared with, and one more.
+struct NearestCenterTracker::CandidateList {
+  explicit CandidateList(std::size_t center_count) : centers(center_count + 1), costs(center_count) {}
+
+  Buffer<std::uint32_t> centers;
+  Buffer<float> costs;
 };
 
 Assignment find_nearest_centers(RowView points, CenterSet centers) {
@@ -126,15 +141,45 @@ std::optional<NearestCenterTracker::RemainingWork> NearestCenterTracker::follow_
   if (2 * (have_few_moved ? moved_centers : far_centers).size() >= k) return std::nullopt;
 
   const Successors successors(previous, centers, far_centers);
-  if (row_order_.empty()) {
-    row_order_.resize(points_.row_count);
-    std::ranges::iota(row_order_, 0U);
-    row_order_ = sort_by_label(row_order_, assignment_.labels, movements.size());
-  }
+  if (row_order_.empty()) row_order_ = order_rows(previous.get_centers().get_count());
   const std::size_t period = k / centers_per_row_ + 1;
   const std::size_t phase = have_few_moved ? period : update_count_++ % period;
   if (!have_few_moved) moved_centers.clear();
   return RemainingWork{std::move(moved_centers), compare_candidates(centers, movements, successors, period, phase)};
+}
+
+// Visits the clusters depth first. The edges are the alternatives of one row of each.
+std::vector<std::uint32_t> NearestCenterTracker::order_rows(std::size_t center_count) const {
+  std::vector<const Alternatives*> edges(center_count);
+  for (std::size_t row = 0; row < points_.row_count; ++row) edges[assignment_.labels[row]] = &alternatives_[row];
+  std::vector<std::uint32_t> ranks(center_count, kNoCenter);
+  std::vector<std::uint32_t> stack(center_count);
+  std::ranges::iota(stack, 0U);
+  for (std::uint32_t rank = 0; !stack.empty();) {
+    const std::uint32_t center = stack.back();
+    stack.pop_back();
+    if (center == kNoCenter || ranks[center] != kNoCenter) continue;
+    ranks[center] = rank++;
+    if (edges[center] != nullptr) stack.append_range(*edges[center] | std::views::reverse);
+  }
+  std::vector<std::uint32_t> rows(points_.row_count);
+  std::ranges::iota(rows, 0U);
+  std::vector<std::uint32_t> row_ranks(points_.row_count);
+  std::ranges::transform(assignment_.labels, row_ranks.begin(), [&](std::uint32_t label) { return ranks[label]; });
+  return sort_by_label(rows, row_ranks, center_count);
+}
+
+std::vector<std::uint32_t> NearestCenterTracker::sort_rows() {
+  std::vector<std::uint32_t> order = order_rows(index_.value().get_centers().get_count());
+  permute_values(order, assignment_.labels);
+  permute_values(order, assignment_.costs);
+  permute_values(order, alternatives_);
+  permute_values(order, second_costs_);
+  sorted_points_ = std::make_shared<const RowSubset>(points_, order);
+  points_ = sorted_points_->get_view();
+  row_order_.resize(order.size());
+  std::ranges::iota(row_order_, 0U);
+  return order;
 }
 
 const Assignment& NearestCenterTracker::search_from_previous_labels(const CenterIndex& previous) {
@@ -206,8 +251,13 @@ std::vector<std::uint32_t> NearestCenterTracker::compare_candidates(const Center
                                                                     const Successors& successors, std::size_t period,
                                                                     std::size_t phase) {
   const std::size_t k = centers.get_count();
-  const auto is_affected = [&](std::uint32_t center) {
-    return center != kNoCenter && (movements[center] != Movement::kNone || successors.get_first(center) != kNoCenter);
+  // The last entry stands for kNoCenter.
+  std::vector<std::uint8_t> affected_centers(movements.size() + 1);
+  for (std::uint32_t center = 0; center < movements.size(); ++center)
+    affected_centers[center] =
+        movements[center] != Movement::kNone || successors.get_first(center) != kNoCenter ? 1 : 0;
+  const auto is_affected = [&](std::size_t center) {
+    return affected_centers[std::min(center, movements.size())] != 0;
   };
   const std::size_t window_row_count = points_.get_window_row_count();
   std::vector<std::vector<std::uint32_t>> searched_rows((row_order_.size() + kBlockRowCount - 1) / kBlockRowCount);
@@ -217,6 +267,7 @@ std::vector<std::uint32_t> NearestCenterTracker::compare_candidates(const Center
     std::vector<std::uint32_t>& lost = lost_rows[begin / kBlockRowCount];
     const std::span<const std::uint32_t> block = std::span(row_order_).subspan(begin, end - begin);
     std::vector<std::uint32_t> affected_rows;
+    affected_rows.reserve(block.size());
     for (const std::uint32_t row : block) {
       if (first_row == 0 && row % period == phase) {
         searched.push_back(row);
@@ -228,6 +279,7 @@ std::vector<std::uint32_t> NearestCenterTracker::compare_candidates(const Center
       }
     }
     Matrix buffer = points_.make_buffer();
+    CandidateList list(k);
     for (std::size_t index = 0; index < affected_rows.size(); ++index) {
       const std::uint32_t later_row = affected_rows[std::min(index + kPrefetchRowCount, affected_rows.size() - 1)];
       points_.prefetch_row(affected_rows, index + kPrefetchRowCount);
@@ -237,7 +289,7 @@ std::vector<std::uint32_t> NearestCenterTracker::compare_candidates(const Center
       const std::uint32_t row = affected_rows[index];
       const bool has_center_moved_far = movements[assignment_.labels[row]] == Movement::kFar;
       const float previous_cost = assignment_.costs[row];
-      compare_row_candidates(centers, row, points_.read_row(row, buffer), successors);
+      compare_row_candidates(centers, row, points_.read_row(row, buffer), successors, list);
       if ((has_center_moved_far && assignment_.costs[row] > kLostCostRatio * previous_cost) ||
           get_second_center(row) == kNoCenter)
         lost.push_back(row);
@@ -254,34 +306,28 @@ std::vector<std::uint32_t> NearestCenterTracker::compare_candidates(const Center
 }
 
 void NearestCenterTracker::compare_row_candidates(const CenterSet& centers, std::size_t row,
-                                                  std::span<const float> values, const Successors& successors) {
+                                                  std::span<const float> values, const Successors& successors,
+                                                  CandidateList& list) {
   Candidates candidates{assignment_.labels[row]};
   std::ranges::copy(alternatives_[row], candidates.begin() + 1);
-  // A loop without the insertions' branches overlaps the centers' cache misses.
-  std::array<float, std::tuple_size_v<Candidates>> costs{};
-  std::ranges::transform(candidates, costs.begin(), [&](std::uint32_t center) {
-    return center < centers.get_count() ? centers.compute_cost(values, center) : kInfiniteCost;
-  });
-  NearestSoFar nearest;
-  float lowest_cost = kInfiniteCost;
-  float second_cost = kInfiniteCost;
-  const auto add_center = [&](std::uint32_t center, float cost) {
-    nearest.add_center(center, cost);
-    second_cost = std::min(second_cost, std::max(lowest_cost, cost));
-    lowest_cost = std::min(lowest_cost, cost);
-  };
-  for (const auto [center, cost] : std::views::zip(candidates, costs)) {
-    if (center < centers.get_count()) add_center(center, cost);
+  std::size_t count = 0;
+  for (const std::uint32_t center : candidates) {
+    list.centers[count] = center;
+    count += center < centers.get_count() ? 1 : 0;
   }
   for (const std::uint32_t candidate : candidates) {
     for (std::uint32_t center = successors.get_first(candidate); center != kNoCenter;
          center = successors.get_next(center)) {
-      if (!nearest.has_center(center)) add_center(center, centers.compute_cost(values, center));
+      list.centers[count] = center;
+      count += std::ranges::count(candidates, center) == 0 ? 1 : 0;
     }
   }
-  if (nearest.get_label() == kNoCenter) add_center(0, centers.compute_cost(values, 0));
+  if (count == 0) list.centers[count++] = 0;
+  centers.compute_costs(values, std::span(list.centers).first(count), list.costs);
+  NearestSoFar nearest(list.centers.front(), list.costs.front());
+  for (std::size_t index = 1; index < count; ++index) nearest.add_center(list.centers[index], list.costs[index]);
   store_result(row, nearest.get_result());
-  second_costs_[row] = second_cost;
+  second_costs_[row] = nearest.get_second_cost();
 }
 
 // Only the nearest of these centers can become a row's label or its second center.

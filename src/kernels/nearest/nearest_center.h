@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <span>
 #include <vector>
@@ -42,13 +43,17 @@ class NearestCenterTracker {
   // which changes with each call. Always searches again for the rows that have lost their center.
   const Assignment& update(const CenterSet& centers);
 
+  // Renumbers the rows so that those of a cluster, and of nearby clusters, are consecutive, which saves later passes
+  // most cache misses. Returns the previous index of each row. Ignores the windows of `points`. Needs an assignment.
+  std::vector<std::uint32_t> sort_rows();
+
+  [[nodiscard]] RowView get_points() const { return points_; }
   [[nodiscard]] const Assignment& get_assignment() const { return assignment_; }
   // Returns kNoCenter if there is only one center.
   [[nodiscard]] std::uint32_t get_second_center(std::size_t row) const { return alternatives_[row][0]; }
   [[nodiscard]] const Alternatives& get_alternatives(std::size_t row) const { return alternatives_[row]; }
   [[nodiscard]] float compute_cost(std::size_t row, std::uint32_t center) const {
-    Matrix buffer = points_.make_buffer();
-    return index_.value().get_centers().compute_cost(points_.read_row(row, buffer), center);
+    return index_.value().get_centers().compute_cost(points_.read_row(row), center);
   }
   [[nodiscard]] float compute_second_cost(std::size_t row) const {
     return second_costs_[row] == kUnknownCost ? compute_cost(row, get_second_center(row)) : second_costs_[row];
@@ -57,6 +62,7 @@ class NearestCenterTracker {
  private:
   enum class Movement : std::uint8_t { kNone, kNear, kFar };
   class Successors;
+  struct CandidateList;
   struct RemainingWork {
     std::vector<std::uint32_t> compared_centers;  // With all rows.
     std::vector<std::uint32_t> searched_rows;
@@ -70,23 +76,25 @@ class NearestCenterTracker {
   void search_rows(std::span<const std::uint32_t> row_indexes, std::span<const std::uint32_t> hints);
   // The part of update() that does not read index_. Returns nothing if all rows need a search.
   std::optional<RemainingWork> follow_centers(const CenterIndex& previous, const CenterSet& centers);
+  [[nodiscard]] std::vector<std::uint32_t> order_rows(std::size_t center_count) const;
   // The result has an entry for each of the previous and the new centers.
   [[nodiscard]] std::vector<Movement> classify_movements(const CenterSet& previous, const CenterSet& centers) const;
   // Skips the rows whose index is `phase` modulo `period`. Returns those, and the rows that have lost their center.
   std::vector<std::uint32_t> compare_candidates(const CenterSet& centers, std::span<const Movement> movements,
                                                 const Successors& successors, std::size_t period, std::size_t phase);
   void compare_row_candidates(const CenterSet& centers, std::size_t row, std::span<const float> values,
-                              const Successors& successors);
+                              const Successors& successors, CandidateList& list);
   void compare_centers(std::span<const std::uint32_t> center_indexes);
 
   RowView points_;
+  std::shared_ptr<const RowSubset> sorted_points_;
   std::size_t centers_per_row_;
   SearchAccuracy accuracy_;
   std::optional<CenterIndex> index_;
   Assignment assignment_;
   Buffer<Alternatives> alternatives_;
   Buffer<float> second_costs_;
-  // Sorted by the labels of the last search of all rows, so that consecutive rows read the same centers.
+  // From order_rows() after the last search of all rows, so that consecutive rows read the same centers.
   std::vector<std::uint32_t> row_order_;
   std::size_t update_count_ = 0;
 };
