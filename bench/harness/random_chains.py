@@ -48,12 +48,13 @@ def draw_chain(
     dimension: int | None = None,
     reservoir_count: float | None = None,
     incidents_per_window: float = INCIDENTS_PER_WINDOW,
+    window_day_count: int | None = None,
 ) -> RandomDays:
     """A window has `reservoir_count` times the rows of a reservoir. Beyond 4, the index sample can lack rows too."""
     random = np.random.default_rng([seed, 0xD0])
     drawn_k, drawn_dimension = int(random.choice([12, 20, 32, 50])), int(random.choice([4, 8, 16, 24, 48]))
-    drawn_reservoir_count, window_day_count = random.uniform(3, 9), int(random.integers(6, 11))
-    k = k or drawn_k
+    drawn_reservoir_count, drawn_day_count = random.uniform(3, 9), int(random.integers(6, 11))
+    k, window_day_count = k or drawn_k, window_day_count or drawn_day_count
     row_count = (reservoir_count or drawn_reservoir_count) * RESERVOIR_ROWS_PER_CENTER * max(k, MIN_SIZING_CENTER_COUNT)
     return RandomDays(
         seed=seed,
@@ -139,7 +140,9 @@ def run_random_chain(days: RandomDays, night_count: int, directory: Path, **opti
 
 
 def _print_chain(seed: int, arguments: argparse.Namespace) -> list[RandomNight]:
-    days = draw_chain(seed, arguments.k, arguments.dimension, arguments.reservoirs, arguments.incidents)
+    days = draw_chain(
+        seed, arguments.k, arguments.dimension, arguments.reservoirs, arguments.incidents, arguments.window_days
+    )
     print(f"{days}\n", end="", flush=True)
     nights: list[RandomNight] = []
     with TemporaryDirectory(prefix="coreset-chain-") as directory:
@@ -161,6 +164,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--dimension", type=int, help="default: 4 to 48")
     parser.add_argument("--reservoirs", type=float, help="a window's rows over a reservoir's (default: 3 to 9)")
     parser.add_argument("--incidents", type=float, default=INCIDENTS_PER_WINDOW, help="default: %(default)s a window")
+    parser.add_argument("--window-days", type=int, help="default: 6 to 10; above 16, the search omits the new day")
     parser.add_argument("--workers", type=int, default=1, help="concurrent chains; also set OMP_NUM_THREADS")
     parser.add_argument("--threads", type=int, help="of each node")
     return parser.parse_args()

@@ -121,6 +121,7 @@ CoresetSample read_kept_sample(const KeptCoreset& coreset, std::size_t k, std::s
 }
 
 std::optional<Solution> search_sample(const CoresetSample& sample, const SolverOptions& options) {
+  if (sample.roles.size() <= options.k) return std::nullopt;
   try {
     Solution solution = solve_kmeans(remove_validation_rows(sample), options);
     if (solution.cost > 0) return solution;

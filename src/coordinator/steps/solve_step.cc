@@ -18,9 +18,8 @@ proto::CenterSolution solve_cold(JobOperation& operation, const proto::JobSetup&
   if (std::optional<Solution> start = kept_row_search.finish_search(transfer, options)) {
     found = extend_solution(transfer, options, std::move(*start),
                             std::bind_front(&CoresetTransfer::read_new_rows, &transfer));
-    if (!found)
-      spdlog::info("job_id={} searches again: its new rows have over share={} of the cost or of the centers",
-                   operation.specification.job_id(), kMaxUnsearchedShare);
+    spdlog::info("job_id={} {} its search on the kept slices", operation.specification.job_id(),
+                 found ? "uses" : "discards");
   }
   if (!found) found = solve_coreset(transfer, options);
   // Refinement would see the same rows, and only add quantization errors to their means.
