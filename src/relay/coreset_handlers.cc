@@ -1,3 +1,4 @@
+#include <algorithm>
 #include <memory>
 
 #include "algorithm/coreset/anchor_weights.h"
@@ -67,10 +68,14 @@ std::string handle_parts(StepContext& context) {
                                                  : std::span<const std::uint64_t>(cached.hashes()));
   }
   const std::shared_ptr<RegionCoreset> coreset = select_coreset(context);
-  const std::vector<PartRows> parts = coreset->fetch_parts(context.access, {std::from_range, request.part_numbers()});
+  const std::vector part_numbers(std::from_range, request.part_numbers());
+  // The first batch of a provisional coreset fills the link while the relay trains the row model.
+  const bool uses_model = !context.request.has_provisional() || !std::ranges::contains(part_numbers, 0);
+  const std::vector<PartRows> parts = coreset->fetch_parts(context.access, part_numbers, uses_model);
   for (const PartRows& part : parts)
     context.shared_states.sent_parts.lock()->add_part(part.compute_digest(), part.hashes,
                                                       coreset->get_selection().rows.size());
+  if (!uses_model) return coreset->make_isotropic_codec().encode_parts(parts, cached_hashes).SerializeAsString();
   return coreset->fetch_codec(context.access).encode_parts(parts, cached_hashes).SerializeAsString();
 }
 

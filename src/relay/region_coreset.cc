@@ -74,14 +74,16 @@ proto::RegionHeader RegionCoreset::make_header() const {
   *header.mutable_plan() = plan_;
   *header.mutable_anchors() = anchored_.sample.inputs.anchors.value();
   *header.mutable_initial_centers() = anchored_.sample.inputs.predictions;
+  return header;
+}
 
+std::string RegionCoreset::train_model() const {
   std::vector<QuantizedRows::RowReference> references(training_indexes_.size());
   for (std::size_t row = 0; row < references.size(); ++row) references[row] = training_rows_.get_row(row);
   QuantizedRows sample;
   sample.append_scattered_rows(references);
-  header.set_row_model(train_row_model(quantizer_, sample, list_attributes(training_indexes_).labels,
-                                       anchored_.sample.anchors, selection_.rows.size()));
-  return header;
+  return train_row_model(quantizer_, sample, list_attributes(training_indexes_).labels, anchored_.sample.anchors,
+                         selection_.rows.size());
 }
 
 const PartCodec& RegionCoreset::fetch_codec(SiteAccess& access) {
@@ -89,23 +91,29 @@ const PartCodec& RegionCoreset::fetch_codec(SiteAccess& access) {
   if (codec->has_value()) return codec->value();
   if (inherited_header_ != nullptr) return codec->emplace(*inherited_header_);
   training_rows_.fetch_rows(access);
-  return codec->emplace(make_header());
+  proto::RegionHeader header = make_header();
+  header.set_row_model(train_model());
+  return codec->emplace(std::move(header));
 }
 
-std::vector<PartRows> RegionCoreset::fetch_parts(SiteAccess& access, const std::vector<std::uint32_t>& part_numbers) {
+std::vector<PartRows> RegionCoreset::fetch_parts(SiteAccess& access, const std::vector<std::uint32_t>& part_numbers,
+                                                 bool waits_for_model) {
+  const auto find_shared_row = [&](std::size_t index) {
+    return waits_for_model ? find_training_row(index) : std::nullopt;
+  };
   std::vector<std::size_t> fetched_indexes;
   std::vector<std::size_t> first_fetched_rows;
   for (const std::uint32_t number : part_numbers) {
     check_argument(number < part_count_, "cannot encode part_number={}: expected below {}", number, part_count_);
     first_fetched_rows.push_back(fetched_indexes.size());
     std::ranges::copy_if(part_indexes_.get_items(number), std::back_inserter(fetched_indexes),
-                         [&](std::size_t index) { return !find_training_row(index); });
+                         [&](std::size_t index) { return !find_shared_row(index); });
   }
   auto new_fetch = std::make_shared<Guarded<QuantizedRowFetch>>(prepare_fetch(fetched_indexes));
   const auto shared_fetch = open_fetches_.lock()->try_emplace(part_numbers, std::move(new_fetch)).first->second;
   const auto fetch = shared_fetch->lock();
   fetch->fetch_rows(access);
-  std::ignore = fetch_codec(access);
+  if (waits_for_model) std::ignore = fetch_codec(access);
   open_fetches_.lock()->erase(part_numbers);
 
   std::vector<PartRows> parts(part_numbers.size());
@@ -113,7 +121,7 @@ std::vector<PartRows> RegionCoreset::fetch_parts(SiteAccess& access, const std::
     const std::span<const std::size_t> selected_indexes = part_indexes_.get_items(part_numbers[position]);
     std::vector<QuantizedRows::RowReference> references;
     for (std::size_t fetched_row = first_fetched_rows[position]; const std::size_t index : selected_indexes) {
-      const std::optional<std::size_t> training_row = find_training_row(index);
+      const std::optional<std::size_t> training_row = find_shared_row(index);
       references.push_back(training_row ? training_rows_.get_row(*training_row) : fetch->get_row(fetched_row++));
     }
     parts[position].rows.append_scattered_rows(references);

@@ -30,8 +30,12 @@ class RegionCoreset {
   // Trains the row model on first use, unless the header is inherited.
   [[nodiscard]] const PartCodec& fetch_codec(SiteAccess& access);
 
-  // Returns sorted parts. See proto::PartsRequest.
-  [[nodiscard]] std::vector<PartRows> fetch_parts(SiteAccess& access, const std::vector<std::uint32_t>& part_numbers);
+  // Returns a codec without a row model. That of fetch_codec decodes its parts.
+  [[nodiscard]] PartCodec make_isotropic_codec() const { return PartCodec(make_header()); }
+
+  // Returns sorted parts. See proto::PartsRequest. With `waits_for_model`, it follows fetch_codec and shares its rows.
+  [[nodiscard]] std::vector<PartRows> fetch_parts(SiteAccess& access, const std::vector<std::uint32_t>& part_numbers,
+                                                  bool waits_for_model);
 
  private:
   // All indexes are into selection_.rows.
@@ -39,7 +43,9 @@ class RegionCoreset {
   [[nodiscard]] QuantizedRowFetch prepare_fetch(std::span<const std::size_t> selected_indexes) const;
   [[nodiscard]] RowAttributes list_attributes(std::span<const std::size_t> selected_indexes) const;
   [[nodiscard]] std::optional<std::size_t> find_training_row(std::size_t selected_index) const;
+  // Leaves the row model empty.
   [[nodiscard]] proto::RegionHeader make_header() const;
+  [[nodiscard]] std::string train_model() const;
 
   const RegionSites& sites_;
   const AnchoredReservoir& anchored_;

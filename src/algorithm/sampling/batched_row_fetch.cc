@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include <ranges>
 #include <utility>
 
 namespace coreset {
@@ -45,28 +46,45 @@ std::unique_ptr<BatchedRowFetch::Batch> BatchedRowFetch::plan_batch(std::size_t 
   return batch;
 }
 
-void BatchedRowFetch::store_batch(const Batch& batch) {
+void BatchedRowFetch::encode_batch(Batch& batch) {
   for (std::size_t first = 0; const Block& block : batch.blocks) {
-    lists_.store_block(block, batch.fetch, first, batch.points.slice_rows(first, block.end - block.begin));
+    batch.block_chunks.push_back(
+        lists_.encode_block(block, batch.fetch, first, batch.points.slice_rows(first, block.end - block.begin)));
     first += block.end - block.begin;
   }
+}
+
+void BatchedRowFetch::write_batch(const Batch& batch) {
+  for (std::size_t first = 0; const auto [block, chunks] : std::views::zip(batch.blocks, batch.block_chunks)) {
+    lists_.write_block(block, batch.fetch, first, chunks);
+    first += block.end - block.begin;
+  }
+}
+
+// Writing is serial, and on fresh pages takes half as long as the parallel encoding.
+void BatchedRowFetch::store_batches(SiteChannel& sites) {
+  const std::unique_ptr<Batch> written_batch = std::exchange(encoded_batch_, std::move(fetched_batch_));
+  sites.run_together(
+      [&] {
+        if (encoded_batch_) encode_batch(*encoded_batch_);
+      },
+      [&] {
+        if (written_batch) write_batch(*written_batch);
+      });
 }
 
 bool BatchedRowFetch::fetch_rows(SiteChannel& sites, const CellReferences* references, std::size_t max_failure_count,
                                  std::size_t list_count) {
   while (true) {
     if (!pending_batch_) pending_batch_ = plan_batch(list_count);
-    if (!pending_batch_ && !fetched_batch_) break;
+    if (!pending_batch_ && !fetched_batch_ && !encoded_batch_) break;
     bool is_decoded = true;
-    sites.run_together(
-        [&] {
-          if (fetched_batch_) store_batch(*std::exchange(fetched_batch_, nullptr));
-        },
-        [&] {
-          if (!pending_batch_) return;
-          is_decoded = pending_batch_->fetch.fetch_rows(sites, references, max_failure_count - failure_count_,
-                                                        pending_batch_->points);
-        });
+    sites.run_together([&] { store_batches(sites); },
+                       [&] {
+                         if (!pending_batch_) return;
+                         is_decoded = pending_batch_->fetch.fetch_rows(
+                             sites, references, max_failure_count - failure_count_, pending_batch_->points);
+                       });
     if (!is_decoded) return false;
     fetched_batch_ = std::move(pending_batch_);
     if (fetched_batch_) failure_count_ += fetched_batch_->fetch.count_failures(0, fetched_batch_->points.row_count);

@@ -43,7 +43,7 @@ PilotFetch::PilotFetch(const proto::JobSetup& job, const SampleDirectory& direct
                      std::vector(std::from_range, slice_rows_ | std::views::transform(std::ranges::size)),
                      /*keeps_records=*/true);
   row_file_ = cache.create_temporary_file();
-  row_writer_.emplace("", reference_points_, [this](std::string_view bytes) { row_file_->append_bytes(bytes); });
+  row_writer_.emplace("", reference_points_, [this](std::string_view bytes) { chunks_.emplace_back(bytes); });
 }
 
 void PilotFetch::add_row(std::size_t slice, std::size_t row, RowFetch& fetch) const {
@@ -66,15 +66,22 @@ void PilotFetch::store_records(const BatchedRowFetch::Block& block, const RowFet
 }
 
 // A slice's rows are in order of their cells, and so of their references. The writer therefore keeps their order.
-void PilotFetch::store_block(const BatchedRowFetch::Block& block, const RowFetch& fetch, std::size_t first_row,
-                             MatrixView points) {
-  if (points.row_count == 0) return;
+std::vector<std::string> PilotFetch::encode_block(const BatchedRowFetch::Block& block, const RowFetch& fetch,
+                                                  std::size_t first_row, MatrixView points) {
+  if (points.row_count == 0) return {};
   Reservoir rows{.points = ReservoirRows(points)};
   for_each_column([&](auto column) { (rows.*column).assign(points.row_count, {}); });
   rows.noise_costs.assign_range(fetch.get_noise_costs().subspan(first_row, points.row_count));
   std::ranges::transform(slice_rows_[block.list].subspan(block.begin, points.row_count), rows.anchor_labels.begin(),
                          [&](const PilotRow& row) { return reference_indexes_[row.cell]; });
   row_writer_.value().append_rows(rows);
+  return std::exchange(chunks_, {});
+}
+
+void PilotFetch::write_block(const BatchedRowFetch::Block& block, const RowFetch& fetch, std::size_t first_row,
+                             std::span<const std::string> chunks) {
+  if (block.begin == block.end) return;
+  for (const std::string& chunk : chunks) row_file_->append_bytes(chunk);
   store_records(block, fetch, first_row);
 }
 
@@ -87,6 +94,7 @@ const Pilot* PilotFetch::fetch_pilot(SiteChannel& sites) {
     return nullptr;
   references_.reset();
   row_writer_.value().finish_slice("");
+  for (const std::string& chunk : chunks_) row_file_->append_bytes(chunk);
   SliceCache::Contents contents = row_file_->commit_file();
   const std::optional<EncodedSlice> rows = open_slice("", reference_points_, contents.bytes, std::move(contents.owner));
   if (!rows) throw Error(ErrorCode::kUnavailable, "cannot read back the pilot, which the relay has just stored");

@@ -29,8 +29,10 @@ class PilotFetch : private BatchedRowFetch::Lists {
 
  private:
   void add_row(std::size_t slice, std::size_t row, RowFetch& fetch) const override;
-  void store_block(const BatchedRowFetch::Block& block, const RowFetch& fetch, std::size_t first_row,
-                   MatrixView points) override;
+  std::vector<std::string> encode_block(const BatchedRowFetch::Block& block, const RowFetch& fetch,
+                                        std::size_t first_row, MatrixView points) override;
+  void write_block(const BatchedRowFetch::Block& block, const RowFetch& fetch, std::size_t first_row,
+                   std::span<const std::string> chunks) override;
   void store_records(const BatchedRowFetch::Block& block, const RowFetch& fetch, std::size_t first_row);
 
   const proto::JobSetup& job_;
@@ -45,6 +47,7 @@ class PilotFetch : private BatchedRowFetch::Lists {
   std::optional<BatchedRowFetch> row_fetch_;
   std::unique_ptr<SliceCache::Writer> row_file_;
   std::optional<SliceWriter> row_writer_;
+  std::vector<std::string> chunks_;  // Of row_writer_.
   // Of the slice that is being stored.
   std::unique_ptr<SliceCache::Writer> record_file_;
 };

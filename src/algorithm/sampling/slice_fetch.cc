@@ -105,19 +105,25 @@ void SliceFetch::append_rows(const BatchedRowFetch::Block& block, MatrixView poi
                                          estimate_sketch_rounding_cost(rows, points));
 }
 
-void SliceFetch::store_block(const BatchedRowFetch::Block& block, const RowFetch& fetch, std::size_t first_row,
-                             MatrixView points) {
+std::vector<std::string> SliceFetch::encode_block(const BatchedRowFetch::Block& block, const RowFetch& fetch,
+                                                  std::size_t first_row, MatrixView points) {
   MissingSlice& slice = slices_[block.list];
   proto::ReservoirTotals& totals = slice.listed.totals;
-  if (block.begin == 0) {
-    file_ = cache_.create_slice(slice.key);
-    writer_.emplace(slice.key, anchors_, [this](std::string_view bytes) { file_->append_bytes(bytes); });
-  }
+  if (block.begin == 0)
+    writer_.emplace(slice.key, anchors_, [this](std::string_view bytes) { chunks_.emplace_back(bytes); });
   if (points.row_count > 0) append_rows(block, points, fetch.get_noise_costs().subspan(first_row, points.row_count));
   totals.set_undecoded_row_count(totals.undecoded_row_count() +
                                  fetch.count_failures(first_row, first_row + points.row_count));
+  if (block.is_last) writer_.value().finish_slice(totals.SerializeAsString());
+  return std::exchange(chunks_, {});
+}
+
+void SliceFetch::write_block(const BatchedRowFetch::Block& block, const RowFetch& /*fetch*/, std::size_t /*first_row*/,
+                             std::span<const std::string> chunks) {
+  MissingSlice& slice = slices_[block.list];
+  if (block.begin == 0) file_ = cache_.create_slice(slice.key);
+  for (const std::string& chunk : chunks) file_->append_bytes(chunk);
   if (!block.is_last) return;
-  writer_.value().finish_slice(totals.SerializeAsString());
   load_slice_(slice.index, std::exchange(file_, nullptr)->commit_file());
   slice.listed = {};
 }

@@ -39,8 +39,10 @@ class SliceFetch : private BatchedRowFetch::Lists {
 
  private:
   void add_row(std::size_t slice, std::size_t row, RowFetch& fetch) const override;
-  void store_block(const BatchedRowFetch::Block& block, const RowFetch& fetch, std::size_t first_row,
-                   MatrixView points) override;
+  std::vector<std::string> encode_block(const BatchedRowFetch::Block& block, const RowFetch& fetch,
+                                        std::size_t first_row, MatrixView points) override;
+  void write_block(const BatchedRowFetch::Block& block, const RowFetch& fetch, std::size_t first_row,
+                   std::span<const std::string> chunks) override;
   void append_rows(const BatchedRowFetch::Block& block, MatrixView points, std::span<const float> noise_costs);
 
   MatrixView anchors_;
@@ -50,9 +52,11 @@ class SliceFetch : private BatchedRowFetch::Lists {
   BatchedRowFetch row_fetch_;
   std::optional<CellReferences> references_;
   std::optional<CenterIndex> anchor_index_;
-  // Of the slice that is being stored.
-  std::unique_ptr<SliceCache::Writer> file_;
+  // Of the slice that is being encoded.
   std::optional<SliceWriter> writer_;
+  std::vector<std::string> chunks_;
+  // Of the slice that is being written.
+  std::unique_ptr<SliceCache::Writer> file_;
 };
 
 }  // namespace coreset
