@@ -1,6 +1,7 @@
 """Copies that the cluster makes and repairs without a command."""
 
 import shutil
+from contextlib import suppress
 
 import numpy as np
 import pyarrow.parquet as pq
@@ -135,6 +136,21 @@ def test_another_holder_only_adds_rows_for_a_site_that_is_down(fleet):
             fleet.finish_operation(operation)
     partitions = fleet.client.list_partitions()[0]["partitions"]
     assert [(partition["name"], partition["row_count"]) for partition in partitions] == [(DAY_1, 299)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the mirror equals a complete, smaller day")
+def test_partial_mirror_gives_no_partial_day_to_a_site_that_is_down(fleet):
+    fleet.client.set_copies(2)
+    fleet.wait_for_copies()
+    fleet.set_node_state(A, "cut")
+    # The site's own host also has part-1.parquet, with as many rows.
+    write_table(fleet.input_root / A / "day" / "part-0.parquet", shopper=["s"], weight=[1.0], x=[1.0], y=[1.0])
+    options = {"sites": [A], "id_column": "shopper", "weight_column": "weight", "site_timeout_seconds": 60}
+    with suppress(coreset.CoresetError):
+        fleet.finish_operation(
+            fleet.client.ingest_files(f"{fleet.input_root}/{{site}}/day", partition=DAY_2, **options)
+        )
+    assert DAY_2 not in fleet.list_partition_names()[0]
 
 
 def test_copies_of_every_storage_mode_give_the_same_job(fleet, tmp_path):

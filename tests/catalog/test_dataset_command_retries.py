@@ -131,3 +131,13 @@ def test_late_request_undoes_no_later_setting_or_retirement(fleet, monkeypatch, 
         client.return_site(A)
     assert client.get_copies()["copy_count"] == 1
     assert A not in [entry["site"] for entry in client.list_partitions()]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the retry equals a deliberate second retirement")
+def test_repeated_retirement_without_a_key_keeps_a_later_return(fleet):
+    fleet.ingest_everywhere(10)
+    fleet.client.retire_site(A)
+    fleet.client.return_site(A)
+    with suppress(coreset.ConflictError):
+        fleet.client.retire_site(A)
+    assert A in [entry["site"] for entry in fleet.client.list_partitions()]

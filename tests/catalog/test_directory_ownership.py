@@ -6,8 +6,10 @@ import signal
 import subprocess
 from contextlib import suppress
 
+import numpy as np
 import pytest
 from fleet import make_rows
+from paused_command import pause_ingest
 from replicated_site import has_stored_rows
 from restorable_deployment import RestorableDeployment, with_sqlite
 
@@ -189,3 +191,17 @@ def test_start_on_a_former_host_leaves_the_partitions_of_the_moved_site(deployme
             former_daemon.kill()
     wait_until(lambda: list_holders(deployment) == {"+00000001": ["a"], "day": ["a"]})
     assert deployment.count_clustered_rows() == 330
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the catalog does not know the objects of a command that was never sent"
+)
+def test_purged_rows_of_a_killed_ingest_are_listed_as_pending(deployment, tmp_path):
+    deployment.ingest_rows("a", make_rows(30), partition="day")
+    purge_day(deployment)
+    wait_until(lambda: not get_listing(deployment)["pending_purges"])
+    # A running daemon would remove them after a minute.
+    deployment.stop_node("a")
+    np.save(path := tmp_path / "rows.npy", make_rows(30))
+    pause_ingest(deployment.config_path, deployment.get_disk("a"), path, site="a", partition="day").close()
+    assert get_listing(deployment)["pending_purges"] or not has_stored_rows(deployment.get_disk("a"), 30)

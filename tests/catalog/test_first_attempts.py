@@ -135,7 +135,16 @@ def test_keyed_correction_completes_a_failed_site_after_the_retry_of_an_ingest_w
     ingest_day(2, key="correction")
 
 
-def test_keyed_retry_keeps_a_later_correction_that_changed_nothing_at_the_failed_site(fleet):
+LIKE_A_RETRY = pytest.mark.xfail(
+    strict=True, raises=(AssertionError, pytest.fail.Exception), reason="the correction equals a retry"
+)
+
+
+@pytest.mark.parametrize(
+    "correction",
+    ["new paths", pytest.param("same paths", marks=LIKE_A_RETRY), pytest.param("local", marks=LIKE_A_RETRY)],
+)
+def test_keyed_retry_keeps_a_later_correction_that_changed_nothing_at_the_failed_site(fleet, correction):
     def ingest_files(name, row_counts, **options):
         for site, row_count in row_counts.items():
             (fleet.input_root / site).mkdir(parents=True, exist_ok=True)
@@ -146,7 +155,10 @@ def test_keyed_retry_keeps_a_later_correction_that_changed_nothing_at_the_failed
     ingest_files("original", {A: 100, B: 200, C: 300})
     with pytest.raises(coreset.CoresetError, match="1 of 3 sites failed"):
         ingest_files("wrong", {A: 11, C: 13}, key="wrong")
-    ingest_files("corrected", {A: 101, B: 200, C: 301})
+    if correction == "local":
+        fleet.ingest_rows(B, fleet.input_root / B / "original.npy", partition=DAY_1)
+    else:
+        ingest_files("corrected" if correction == "new paths" else "original", {A: 101, B: 200, C: 301})
     with pytest.raises(coreset.ConflictError):
         ingest_files("wrong", {B: 12}, key="wrong")
     assert fleet.client.list_partitions(site=B)[0]["row_count"] == 200

@@ -428,3 +428,31 @@ def test_copied_cluster_directory_starts(tmp_path, region_count):
         with coreset.LocalCluster(tmp_path / name, thread_count=2) as cluster:
             job = cluster.client.submit_job(2, allow_empty_sites=True)
             assert cluster.client.wait_for_job(job["job_id"])["result"]["point_count"] == len(rows)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the empty file equals the replacement of a lost job store"
+)
+def test_empty_job_store_at_a_mistyped_path_fails_no_done_job(tmp_path):
+    with LogCluster(tmp_path, 1) as cluster:
+        cluster.start_nodes()
+        cluster.ingest_rows("site-0", "monday")
+        job_id = cluster.run_job()["job_id"]
+        cluster.kill_nodes("main")
+        cluster.stores["main"] = SqliteStore(tmp_path / "mistyped.sqlite")
+        cluster.start_nodes("main")
+        assert not cluster.wait_for_recovery("main") or cluster.create_client().get_job(job_id)["state"] == "done"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the discarded pages stay allocated")
+def test_replica_of_several_pages_is_repaired_although_another_table_is_damaged(tmp_path):
+    with LogCluster(tmp_path, 1) as cluster:
+        cluster.start_nodes()
+        for day in range(30):
+            cluster.ingest_rows("site-0", str(day))
+        cluster.run_job()
+        cluster.kill_nodes("main")
+        zero_root_pages(cluster.stores["main"].path, ["log_entries", "chunks"], "table")
+        cluster.start_nodes("main")
+        wait_until(lambda: cluster.is_ready("main") or "malformed" in cluster.get_log_error("main"))
+        assert cluster.is_ready("main"), cluster.get_log_error("main")

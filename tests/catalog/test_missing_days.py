@@ -62,3 +62,11 @@ def test_bound_is_accepted_after_a_backfill_of_a_name_without_a_year(fleet, name
         fleet.ingest_everywhere(10 + names.index(name), partition=name)
     fleet.finish_operation(fleet.client.drop_partitions(before=names[0]))
     assert fleet.run_job()["point_count"] == 99
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a single longer step equals an outage")
+def test_job_does_not_wait_for_the_days_of_a_single_weekly_name(fleet):
+    for day in (7, 14, 15, 16):
+        fleet.ingest_everywhere(day, partition=f"2030-01-{day:02}")
+    job = fleet.client.submit_job(2, first_partition="2030-01-07")
+    assert wait_for_end_or_blocking_reason(fleet.client, job, "which no site has") == "done"

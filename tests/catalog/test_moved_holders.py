@@ -3,6 +3,7 @@
 import json
 import re
 
+import pytest
 from log_cluster import LogCluster
 
 from polling import wait_until
@@ -51,3 +52,14 @@ def test_a_moved_holder_takes_no_site_along_and_deletes_its_copies(tmp_path):
         cluster.run_command("dataset", "set", copy_count=1)
         wait_until(lambda: not list(cluster.get_disk(MOVED).rglob("*.rows")))
         assert cluster.run_job()["point_count"] == 300
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a dataset with a copy count records the region")
+def test_a_moved_manual_replica_takes_no_site_along(tmp_path):
+    with MovableCluster(tmp_path) as cluster:
+        cluster.restart_nodes(*cluster.region_sites)
+        cluster.ingest_rows(REMOVED, "1")
+        for holder in (MOVED, REMAINING):
+            cluster.run_command("ingest", tmp_path / "rows.npy", site=holder, replica_of=REMOVED, partition="1")
+        cluster.restart_nodes([REMAINING], [MOVED, OTHER_REGION])
+        assert cluster.describe_site(REMOVED)[0] == "region-0"

@@ -1,5 +1,7 @@
 """Files that must not be read as if they were whole and held only features."""
 
+from contextlib import suppress
+
 import numpy as np
 import pandas as pd
 import pytest
@@ -78,3 +80,23 @@ def test_truncated_fvecs_file_is_refused(rows, tmp_path):
     (tmp_path / "rows.fvecs").write_bytes(records.tobytes()[: 600 * 28 + 4])
     with pytest.raises(coreset.InvalidArgumentError, match="truncated"):
         coreset.CoresetKMeans(4).fit(rows).predict(tmp_path / "rows.fvecs")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the same bytes are also an ordinary table")
+@pytest.mark.parametrize(
+    ("text", "options", "expected_mean"),
+    [
+        ("a,b\n12.500,1\n6.030,2\n", {}, [9265, 1.5]),
+        ("700.5,400\n1.5,2\n2.5,4\n", {}, [2, 3]),
+        ('"1.5","2"\n2.5,4\n', {}, [2, 3]),
+        ("a,b\n1,0\n0,1\n1,1\n", {}, [0.5, 0.5]),
+        ("region,a\n" + "N,1\n" * 3 + "S,3\n" * 3 + "Total,4\n" * 3, {"ignore_columns": ["region"]}, [2]),
+        ("store,spend\n1,5.5\n2,7.5\n", {}, [6.5]),
+    ],
+    ids=["thousands points", "numeric header", "quoted row", "unlabeled sums", "sums of groups", "neutral key"],
+)
+def test_file_with_two_readings_gets_the_intended_one_or_is_refused(tmp_path, text, options, expected_mean):
+    (path := tmp_path / "rows.csv").write_text(text)
+    with suppress(coreset.InvalidArgumentError):
+        model = coreset.CoresetKMeans(1, thread_count=2).fit(path, **options)
+        assert model.cluster_centers_[0].tolist() == pytest.approx(expected_mean)

@@ -1,5 +1,7 @@
 """An input is read whole, or refused."""
 
+from contextlib import suppress
+
 import duckdb
 import pandas as pd
 import pyarrow as pa
@@ -43,6 +45,16 @@ def test_partly_read_ipc_stream_is_refused(tmp_path):
     reader.read_next_batch()
     with pytest.raises(coreset.InvalidArgumentError, match="open it again"):
         model.predict(reader)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="only an IPC reader tells how many batches it has returned"
+)
+def test_partly_read_reader_of_a_table_is_read_whole_or_refused():
+    reader = pa.table(pd.DataFrame(make_rows(100), columns=list("xyz"))).to_reader(50)
+    reader.read_next_batch()
+    with suppress(coreset.InvalidArgumentError):
+        assert len(coreset.CoresetKMeans(2, thread_count=2).fit(reader).labels_) == 100
 
 
 def test_lines_between_stray_quotes_need_an_option(fleet, tmp_path):

@@ -2,6 +2,7 @@
 
 import json
 import re
+import shutil
 import sqlite3
 import subprocess
 from contextlib import ExitStack, closing
@@ -129,3 +130,26 @@ def test_erasure_covers_the_anchors_that_a_cancelled_job_inherited(tmp_path):
         for listed_job_id in listed_job_ids:
             listed_job_ids += client.delete_job(listed_job_id)
         assert list_jobs_with_header() <= set(listed_job_ids)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the leader does not notice that a relay's slices were restored"
+)
+def test_restored_relay_erases_purged_rows_or_is_listed_as_pending(tmp_path):
+    def list_pending_purges():
+        return json.loads(cluster.run_command("partitions", json=True))["datasets"][0]["pending_purges"]
+
+    with LogCluster(tmp_path, 1) as cluster:
+        cluster.start_nodes()
+        ingest_rows(cluster, "site-0", make_day_rows(0), partition="day")
+        wait_for_release(cluster.create_client(), cluster.run_job()["job_id"])
+        disk = cluster.get_disk("relay-0")
+        wait_until(lambda: has_day_rows(disk, 0))
+        cluster.kill_nodes("relay-0")
+        shutil.copytree(disk, tmp_path / "backup")
+        cluster.start_nodes("relay-0")
+        cluster.run_command("drop-partition", "day", site="site-0", purge=True)
+        wait_until(lambda: not list_pending_purges() and not has_day_rows(disk, 0))
+        cluster.replace_disk("relay-0", tmp_path / "backup")
+        cluster.wait_for_members()
+        assert list_pending_purges() or not has_day_rows(disk, 0)

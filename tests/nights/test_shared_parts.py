@@ -160,6 +160,19 @@ def test_rerun_reports_data_loss_only_if_its_original_has_used_the_damaged_blob(
     assert_equal_outputs(nights.rerun_job(after_damage), after_damage)
 
 
+@pytest.mark.xfail(strict=True, raises=CommandError, reason="the result does not record which sums were damaged")
+def test_rerun_repeats_a_job_that_met_damage_after_that_is_repaired(nights):
+    first = nights.run_night(0, None)
+    job_id = first.report["job_id"]
+    checksums = nights.execute("SELECT checksum, rowid FROM chunks WHERE job_id = ?", job_id)
+    nights.damage_parts(first, "NOT IN", nights.run_night(1, first))
+    after_damage = nights.run_night(1, first)
+    for checksum, row_id in checksums:
+        nights.execute("UPDATE chunks SET checksum = ? WHERE rowid = ?", checksum, row_id)
+
+    assert_equal_outputs(nights.rerun_job(after_damage), after_damage)
+
+
 def test_inherited_night_is_calibrated_if_a_small_distant_group_holds_most_of_a_clusters_cost(tmp_path):
     random = np.random.default_rng(0)
     means = random.normal(0, 1000, (DAY_SHAPE.k, 8))

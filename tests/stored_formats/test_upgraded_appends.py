@@ -1,6 +1,7 @@
 """Appends that commit f3085ca wrote to `upgrade-3`, in which the dataset "keyed" has one of make_table(10)."""
 
 import shutil
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
@@ -48,4 +49,30 @@ def test_rows_are_adopted_after_a_first_upgrade_with_the_wrong_job_store(directo
     with coreset.LocalCluster(directory, **CLUSTER_OPTIONS) as cluster:
         options = {"config": cluster.config_path, "site": SITE, "dataset": "keyed", "retry_seconds": 0}
         run_command("site-accept", adopt="all", **options)
+        assert list_row_counts(cluster.client, "keyed") == {"+00000001": 10}
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="a removed partition of that release has only a digest of its rows in order",
+)
+def test_rows_that_were_removed_before_the_upgrade_do_not_return_in_another_order(directory):
+    with coreset.LocalCluster(directory, **CLUSTER_OPTIONS) as cluster:
+        options = {"site": SITE, "dataset": "replaced", "config_path": cluster.config_path}
+        with pytest.raises(coreset.ConflictError, match="new --key"):
+            coreset.ingest_rows(make_table(10), **options)
+        with suppress(coreset.ConflictError):
+            coreset.ingest_rows(make_table(10)[::-1], **options)
+        assert list_row_counts(cluster.client, "replaced") == {"1": 20, "2": 30}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the header of that release has no key")
+def test_retry_of_an_adopted_append_adds_no_rows(directory):
+    (directory / "jobs.sqlite").unlink()
+    with coreset.LocalCluster(directory, **CLUSTER_OPTIONS) as cluster:
+        options = {"site": SITE, "dataset": "keyed"}
+        run_command("site-accept", adopt="all", config=cluster.config_path, **options)
+        # No trace of the append's key remains, so any key stands for it.
+        coreset.ingest_rows(make_table(10), key="first", config_path=cluster.config_path, **options)
         assert list_row_counts(cluster.client, "keyed") == {"+00000001": 10}

@@ -9,4 +9,4 @@
 
 **Fix.** None. A third outage is fixed in 2965.
 
-**Tests.** The first has the strict xfail `test_earlier_result_is_served_after_a_promotion_without_a_quorum`.
+**Tests.** The first has the strict xfail `test_earlier_result_is_served_after_a_promotion_without_a_quorum`, and the second `test_replica_of_several_pages_is_repaired_although_another_table_is_damaged`.

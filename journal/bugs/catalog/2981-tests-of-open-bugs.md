@@ -14,7 +14,7 @@ Each is a strict expected failure, and accepts a refusal where one is correct.
 | A purge does not refuse an expired file | [2830](../../decisions/catalog/2830-the-log-removes-attachments-and-keeps-its-entries.md) | `test_log_compaction.py` |
 | A new replica cannot copy an upgraded column with a large offset | Its first holder has only the float32 roundings | `test_upgraded_rows.py` |
 
-Two have no test, since the same input must also give the other outcome:
+Two more are [tested](../testing/3227-more-tests-of-open-bugs.md), although the same input must also give the other outcome:
 
 - A late `site-retire` without a key equals a deliberate second retirement ([2706](2706-foreign-files-and-emptied-replicas.md)).
 - An earlier release's header has no key, so the retry of its adopted append equals a deliberate second append with a new key ([2700](2700-adoption-applied-the-rules-for-retries.md)).

@@ -6,6 +6,6 @@
 
 **Fix.** An operation with new parameters is no retry, and is recorded at its own position. The first version held only if another site had committed before, which the test showed.
 
-**Open.** A correction without a key at the paths of an earlier operation, or by a local command, still equals a retry. That is inferred from the code.
+**Open.** A correction without a key at the paths of an earlier operation, or by a local command, still equals a retry. Both are strict expected failures. Counting them as new would refuse a keyed correction's retry after every plain retry of the original ingest.
 
 **Test.** `test_keyed_retry_keeps_a_later_correction_that_changed_nothing_at_the_failed_site`.

@@ -13,5 +13,5 @@ The causes come from reading the code.
 | Constants of 0.1.0 are rounded or refused | Its format has no rounding errors | `test_upgraded_rows.py` |
 | A dump fails beside a drop | [1630](../../decisions/jobs/1630-postgresql-roles-publications-and-dumps.md) | `test_postgresql_backups.py` |
 
-The input cannot decide these, so they have no test: ambiguous CSV files ([2772](../../decisions/input/2772-equal-files-with-two-readings.md)) and most partly read readers
+The input cannot decide these, but they have [tests](3227-more-tests-of-open-bugs.md) too: ambiguous CSV files ([2772](../../decisions/input/2772-equal-files-with-two-readings.md)) and most partly read readers
 ([1611](../../decisions/input/1611-spent-streams-and-stale-directories.md)).
