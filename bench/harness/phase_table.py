@@ -113,6 +113,15 @@ def describe_role_step(hosts: list[HostTimeline], requests: dict[str, list[Serve
     }
 
 
+def select_requests(host: HostTimeline, step: str, roles: dict[str, str], role: str) -> list[ServedRequest]:
+    operations = STEP_OPERATIONS.get(step, ())
+    requests = [item for item in host.requests if roles[item.node] == role and item.operation in operations]
+    if step != "assign":
+        return requests
+    # A node labels its rows in its longest request. Its last one arrives only when all nodes have finished.
+    return list({item.node: item for item in sorted(requests, key=lambda item: item.seconds)}.values())
+
+
 def build_phase_table(
     report: dict[str, Any], nodes: list[Node], hosts: list[HostTimeline], remote_links: list[str], link_mbit: float
 ) -> list[dict[str, str]]:
@@ -123,16 +132,7 @@ def build_phase_table(
     for step in report["steps"]:
         name, start, end = step["step"], step["start_seconds"], step["end_seconds"]
         for role in ("site", "relay"):
-            operations = STEP_OPERATIONS.get(name, ())
-            requests = {
-                host.name: selected
-                for host in hosts
-                if (
-                    selected := [
-                        item for item in host.requests if roles[item.node] == role and item.operation in operations
-                    ]
-                )
-            }
+            requests = {host.name: selected for host in hosts if (selected := select_requests(host, name, roles, role))}
             if requests:
                 rows.append({"Step": name, "Role": role} | describe_role_step(hosts, requests))
         rows.append(
