@@ -13,6 +13,11 @@ constexpr std::size_t kLargestEntryCount = 8;
 
 }  // namespace
 
+bool are_entries_retained(const proto::CacheRetention& retention, std::uint64_t job_checksum) {
+  return std::ranges::contains(retention.job_checksums(), job_checksum) ||
+         std::ranges::contains(retention.plan_source_checksums(), job_checksum);
+}
+
 std::string EntryCache::compute_digest(std::string_view entry) {
   XXH128_canonical_t digest;
   XXH128_canonicalFromHash(&digest, XXH3_128bits(entry.data(), entry.size()));
@@ -43,10 +48,8 @@ std::optional<std::string> EntryCache::find_entry(std::string_view digest) {
 }
 
 void EntryCache::apply_retention(const proto::CacheRetention& retention) {
-  std::erase_if(*entries_.lock(), [&](const Entry& cached) {
-    return !std::ranges::contains(retention.job_checksums(), cached.job_checksum) &&
-           !std::ranges::contains(retention.plan_source_checksums(), cached.job_checksum);
-  });
+  std::erase_if(*entries_.lock(),
+                [&](const Entry& cached) { return !are_entries_retained(retention, cached.job_checksum); });
 }
 
 }  // namespace coreset

@@ -12,6 +12,10 @@
 
 namespace coreset {
 
+// Returns whether nodes may keep the log entries of the job whose ID has `job_checksum`, and what they derive from
+// them.
+[[nodiscard]] bool are_entries_retained(const proto::CacheRetention& retention, std::uint64_t job_checksum);
+
 // The entries of job logs that later jobs may name by their digest, such as a plan's seeds. Holds the most recently
 // used ones in memory, up to `size_bytes` or eight times the largest, so that it holds a plan of any size. Thread-safe.
 class EntryCache {

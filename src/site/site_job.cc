@@ -16,7 +16,8 @@ SiteSampler& SiteJob::get_sampler(const proto::SiteRequest& request) {
       const std::shared_ptr<ScratchBuffer> buffer = store.allocate_scratch(size_bytes, total_size_bytes);
       return std::shared_ptr<char>(buffer, buffer->get_bytes().data());
     };
-    sampler = std::make_unique<SiteSampler>(snapshot_, request.setup(), allocate_scratch);
+    sampler =
+        std::make_unique<SiteSampler>(snapshot_, request.setup(), allocate_scratch, seed_cache_, request.job_id());
     applied_entry_count_ = 0;
   }
   for (; applied_entry_count_ < log_size; ++applied_entry_count_) {

@@ -15,8 +15,8 @@ namespace coreset {
 class SiteJob {
  public:
   // The arguments must outlive the job.
-  SiteJob(SegmentStore& store, const Snapshot& snapshot, const JobLog& log)
-      : store_(store), snapshot_(snapshot), log_(log) {}
+  SiteJob(SegmentStore& store, const Snapshot& snapshot, const JobLog& log, SeedCache& seed_cache)
+      : store_(store), snapshot_(snapshot), log_(log), seed_cache_(seed_cache) {}
 
   // Returns a sampler that has applied exactly the request's log prefix, which must be in the log.
   [[nodiscard]] SiteSampler& get_sampler(const proto::SiteRequest& request);
@@ -27,6 +27,7 @@ class SiteJob {
   SegmentStore& store_;
   const Snapshot& snapshot_;
   const JobLog& log_;
+  SeedCache& seed_cache_;
   std::unique_ptr<SiteSampler> sampler_;
   std::size_t applied_entry_count_ = 0;
 };

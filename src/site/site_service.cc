@@ -4,6 +4,7 @@
 #include <map>
 #include <mutex>
 
+#include "base/hash.h"
 #include "base/message.h"
 #include "base/task_context.h"
 #include "rpc/request_log.h"
@@ -32,10 +33,11 @@ auto wait_on_error(ErrorCode code, const Operation& operation) {
 class JobSessions {
  public:
   std::shared_ptr<SiteSession> open_session(const SegmentStore& node_store, const proto::SiteRequest& request,
-                                            const CatalogClientFactory& open_catalog) {
+                                            const CatalogClientFactory& open_catalog, SeedCache& seed_cache) {
     const std::scoped_lock lock(mutex_);
     const std::string& site = request.version().site();
-    if (!entries_.contains(site)) entries_.emplace(site, std::make_shared<Entry>(node_store, request, open_catalog));
+    if (!entries_.contains(site))
+      entries_.emplace(site, std::make_shared<Entry>(node_store, request, open_catalog, seed_cache));
     const std::shared_ptr<Entry>& entry = entries_.at(site);
     if (stop_source_.stop_requested()) entry->session.cancel_scans();
     return {entry, &entry->session};
@@ -58,11 +60,14 @@ class JobSessions {
 
  private:
   struct Entry {
-    Entry(const SegmentStore& node_store, const proto::SiteRequest& request, const CatalogClientFactory& open_catalog)
+    Entry(const SegmentStore& node_store, const proto::SiteRequest& request, const CatalogClientFactory& open_catalog,
+          SeedCache& seed_cache)
         : store(node_store.locate_site(request.version().site())),
-          session(store, wait_on_error(ErrorCode::kDataLoss, [&] {
-                    return store.open_snapshot(request.setup().dataset(), request.version(), open_catalog);
-                  })) {}
+          session(store,
+                  wait_on_error(
+                      ErrorCode::kDataLoss,
+                      [&] { return store.open_snapshot(request.setup().dataset(), request.version(), open_catalog); }),
+                  seed_cache) {}
 
     SegmentStore store;
     SiteSession session;
@@ -96,7 +101,12 @@ struct SiteService::State {
 
   void release_job(const proto::SiteRequest& request) {
     if (const auto session = sessions.release_session(request.job_id(), request.epoch())) session->cancel_scans();
-    if (request.release().has_retention()) entry_cache.apply_retention(request.release().retention());
+    if (request.release().has_retention()) {
+      const proto::CacheRetention& retention = request.release().retention();
+      entry_cache.apply_retention(retention);
+      seed_cache.apply_retention(
+          [&](const std::string& job_id) { return are_entries_retained(retention, compute_checksum(job_id)); });
+    }
     if (request.release().release_pins()) store.remove_job_labels(request.job_id());
   }
 
@@ -150,7 +160,7 @@ struct SiteService::State {
         sessions.open_session(request.job_id(), request.epoch(), [] { return std::make_shared<JobSessions>(); });
     const TaskScope scope(job->get_task_context());
     try {
-      return job->open_session(store, request, open_catalog)->handle_request(request, entry_cache);
+      return job->open_session(store, request, open_catalog, seed_cache)->handle_request(request, entry_cache);
     } catch (const Error& error) {
       if (scrubber == nullptr || error.get_code() != ErrorCode::kDataLoss) throw;
       const HeldDataset held{request.setup().dataset(), request.version().site()};
@@ -169,6 +179,7 @@ struct SiteService::State {
   CopyHandler copies;
   SessionTable<JobSessions> sessions;
   EntryCache entry_cache{std::size_t{16} << 20};
+  SeedCache seed_cache;
   MarkWitness witness;
 };
 

@@ -15,9 +15,9 @@ namespace coreset {
 // Everything that a site caches for one job. Thread-safe; requests run one at a time.
 class SiteSession {
  public:
-  // `store` must outlive the session.
-  SiteSession(SegmentStore& store, std::shared_ptr<const Snapshot> snapshot)
-      : store_(store), snapshot_(std::move(snapshot)) {}
+  // `store` and `seed_cache` must outlive the session.
+  SiteSession(SegmentStore& store, std::shared_ptr<const Snapshot> snapshot, SeedCache& seed_cache)
+      : store_(store), snapshot_(std::move(snapshot)), job_(store_, *snapshot_, log_, seed_cache) {}
 
   // Serves every operation but pin and release.
   [[nodiscard]] proto::SiteReply handle_request(const proto::SiteRequest& request, EntryCache& entry_cache);
@@ -37,7 +37,7 @@ class SiteSession {
   std::mutex mutex_;
   std::shared_ptr<const Snapshot> snapshot_;
   JobLog log_;
-  SiteJob job_{store_, *snapshot_, log_};
+  SiteJob job_;
   std::string center_bytes_;
   proto::AssignReply assignment_;
 };

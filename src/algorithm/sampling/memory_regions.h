@@ -102,7 +102,7 @@ class MemoryRegions final : public RegionChannel {
     };
     for (std::size_t site = 0; site < sources.size(); ++site) {
       MemoryRegion& region = regions[site % region_count];
-      region.sites.emplace_back(*sources[site], job, allocate_scratch);
+      region.sites.emplace_back(*sources[site], job, allocate_scratch, seed_cache, "job");
       *region.inputs.setup.mutable_job() = job;
       region.inputs.setup.add_versions()->set_row_count(job.row_count());
       auto& listed = partitions[site % region_count].sites.emplace_back(std::to_string(site)).partitions;
@@ -151,6 +151,7 @@ class MemoryRegions final : public RegionChannel {
     for (std::size_t region = 0; region < regions.size(); ++region) regions[region].inputs.slices = slices[region].list;
   }
 
+  SeedCache seed_cache;
   std::deque<MemoryRegion> regions;
   std::vector<RegionPartitions> partitions;
   std::size_t call_count = 0;

@@ -1,6 +1,7 @@
 #include "algorithm/sampling/site_sampler.h"
 
 #include <algorithm>
+#include <boost/scope/scope_fail.hpp>
 #include <cmath>
 #include <ranges>
 #include <utility>
@@ -49,14 +50,15 @@ MutableMatrixView view_as_matrix(std::span<float> row) { return {row.data(), 1, 
 
 }  // namespace
 
-SiteSampler::SiteSampler(const SegmentSource& source, const proto::JobSetup& setup, ScratchAllocator allocate_scratch)
+SiteSampler::SiteSampler(const SegmentSource& source, const proto::JobSetup& setup, ScratchAllocator allocate_scratch,
+                         SeedCache& seed_cache, std::string job_id)
     : plan_(setup),
       seed_(setup.seed()),
       value_scale_(compute_value_scale(setup.max_magnitude())),
       allocate_scratch_(std::move(allocate_scratch)),
       reader_(source, setup.dimension()),
-      seeds_(value_scale_ * value_scale_),
-      assignment_(value_scale_ * value_scale_) {
+      seed_cache_(seed_cache),
+      job_id_(std::move(job_id)) {
   const std::vector<SnapshotSegment>& segments = source.list_segments();
   for (std::uint32_t segment = 0; segment <= segments.size(); ++segment) {
     if (segment == segments.size() || segments[segment].first_partition_row == 0) first_segments_.push_back(segment);
@@ -81,23 +83,45 @@ void SiteSampler::apply_entry(const proto::SamplingEntry& entry) {
   } else if (entry.has_depth()) {
     get_rows().increase_depth(entry.depth());
   } else if (entry.has_rates()) {
-    rates_.emplace(entry.rates(), seeds_.get_size());
+    rates_.emplace(entry.rates(), update_tables().seeds.get_size());
+    seed_cache_.store_tables(tables_, job_id_);
+    mutable_tables_ = nullptr;
   } else if (entry.has_first_seed()) {
-    seeds_ = SeedList(value_scale_ * value_scale_);
-    assignment_ = CellAssignment(value_scale_ * value_scale_);
-    for (IndexSample::Chunk& chunk : get_rows().get_chunks()) chunk.cells.seed_count = 0;
-    seeds_.append_seeds(entry.first_seed());
+    clear_cells();
+    encoded_seeds_ = entry.first_seed();
   } else {
-    seeds_.append_seeds(entry.seeds());
+    encoded_seeds_ += entry.seeds();
   }
 }
 
+void SiteSampler::clear_cells() {
+  tables_ = nullptr;
+  mutable_tables_ = nullptr;
+  if (!rows_) return;
+  for (IndexSample::Chunk& chunk : rows_->get_chunks()) chunk.cells.seed_count = 0;
+}
+
+const SeedTables& SiteSampler::update_tables() {
+  const double cost_scale = value_scale_ * value_scale_;
+  // Rows that have cells must keep their tables, since other tables may have added the seeds in other batches.
+  if (!tables_) tables_ = seed_cache_.find_tables(encoded_seeds_, cost_scale);
+  if (tables_ && tables_->encoded_seeds.size() == encoded_seeds_.size()) return *tables_;
+  if (mutable_tables_ == nullptr) {
+    const auto copy = std::make_shared<SeedTables>(tables_ ? *tables_ : SeedTables(cost_scale));
+    mutable_tables_ = copy.get();
+    tables_ = copy;
+  }
+  const boost::scope::scope_fail discard_tables([this] { clear_cells(); });
+  mutable_tables_->extend_seeds(encoded_seeds_);
+  return *tables_;
+}
+
 std::span<const IndexSample::Chunk> SiteSampler::update_chunks(std::span<const std::uint32_t> segments) {
-  check_argument(seeds_.get_size() > 0, "cannot sample: seed_count=0, expected at least 1");
+  const SeedTables& tables = update_tables();
+  check_argument(tables.seeds.get_size() > 0, "cannot sample: seed_count=0, expected at least 1");
   get_rows().read_segments(segments);
-  assignment_.add_seeds(std::span(seeds_.get_sketches()).subspan(assignment_.get_seed_count()));
   const std::span<IndexSample::Chunk> chunks = get_rows().get_chunks();
-  run_parallel(chunks.size(), [&](std::size_t index) { assignment_.update_rows(chunks[index].cells); });
+  run_parallel(chunks.size(), [&](std::size_t index) { tables.assignment.update_rows(chunks[index].cells); });
   return chunks;
 }
 
@@ -115,7 +139,7 @@ proto::SiteCandidates SiteSampler::draw_seeds(const proto::DrawRequest& request)
     const auto get_row = [&](std::size_t row) {
       return std::pair(chunk.rows[row].identity, rows.get_sample_weight(chunk.rows[row]));
     };
-    return draw_candidates(chunk.cells, get_row, seeds_, request.draw_rate(),
+    return draw_candidates(chunk.cells, get_row, tables_->seeds, request.draw_rate(),
                            RandomStream{seed_, kDrawCandidates, request.round()});
   };
   proto::SiteCandidates reply;
@@ -130,7 +154,7 @@ proto::SiteCandidates SiteSampler::draw_seeds(const proto::DrawRequest& request)
 
 proto::CellCounts SiteSampler::count_cells() {
   const IndexSample& rows = get_rows();
-  CellCountSums sums(seeds_.get_size());
+  CellCountSums sums(update_tables().seeds.get_size());
   for (const IndexSample::Chunk* chunk : map_chunks([](const IndexSample::Chunk& updated) { return &updated; })) {
     report_progress();
     for (std::size_t index = 0; index < chunk->rows.size(); ++index) {

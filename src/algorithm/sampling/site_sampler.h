@@ -9,9 +9,9 @@
 #include <vector>
 
 #include "algorithm/plan/sampling_plan.h"
-#include "algorithm/plan/seed_list.h"
 #include "algorithm/sampling/index_sample.h"
 #include "algorithm/sampling/sample_header.h"
+#include "algorithm/sampling/seed_cache.h"
 #include "algorithm/sampling/sensitivity.h"
 #include "catalog/state/partition_runs.h"
 #include "proto/sampling.pb.h"
@@ -24,8 +24,9 @@ namespace coreset {
 // Malformed entries and requests throw kInvalidArgument. Not thread-safe.
 class SiteSampler {
  public:
-  // `source` must outlive the sampler.
-  SiteSampler(const SegmentSource& source, const proto::JobSetup& setup, ScratchAllocator allocate_scratch);
+  // `source` and `seed_cache` must outlive the sampler, which stores its final seeds there under `job_id`.
+  SiteSampler(const SegmentSource& source, const proto::JobSetup& setup, ScratchAllocator allocate_scratch,
+              SeedCache& seed_cache, std::string job_id);
   SiteSampler(const SiteSampler&) = delete;
   SiteSampler& operator=(const SiteSampler&) = delete;
 
@@ -57,6 +58,9 @@ class SiteSampler {
 
   [[nodiscard]] IndexSample& get_rows();
   [[nodiscard]] const RateTable& get_rates() const;
+  void clear_cells();
+  // Returns the tables of encoded_seeds_.
+  const SeedTables& update_tables();
   // Reads `segments`, and applies all seeds. Returns all chunks.
   std::span<const IndexSample::Chunk> update_chunks(std::span<const std::uint32_t> segments);
   // Returns compute_part(chunk) for the chunks of all segments, computed in parallel.
@@ -86,8 +90,12 @@ class SiteSampler {
   IndexReader reader_;
   std::vector<std::uint32_t> first_segments_;  // Of each partition, followed by the segment count.
   std::optional<IndexSample> rows_;
-  SeedList seeds_;
-  CellAssignment assignment_;
+  SeedCache& seed_cache_;
+  std::string job_id_;
+  std::string encoded_seeds_;
+  // Of a prefix of encoded_seeds_, or null. The second has the same value unless the cache may share the tables.
+  std::shared_ptr<const SeedTables> tables_;
+  SeedTables* mutable_tables_ = nullptr;
   // Every later entry clears these.
   std::optional<RateTable> rates_;
   Sample sample_;
