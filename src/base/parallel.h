@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstddef>
 #include <functional>
+#include <initializer_list>
 
 namespace coreset {
 
@@ -29,5 +30,11 @@ void run_parallel_blocks(std::size_t count, std::size_t block_size, const Body& 
 // `max_concurrency`.
 void run_parallel_in_order(std::size_t count, std::size_t max_concurrency,
                            const std::function<void(std::size_t index, std::size_t worker_index)>& body);
+
+// Runs `tasks` as the iterations of run_parallel_in_order.
+inline void run_parallel_tasks(std::initializer_list<std::function<void()>> tasks) {
+  run_parallel_in_order(tasks.size(), tasks.size(),
+                        [&](std::size_t index, std::size_t /*worker_index*/) { tasks.begin()[index](); });
+}
 
 }  // namespace coreset

@@ -7,6 +7,7 @@
 #include <unordered_set>
 
 #include "base/hash.h"
+#include "base/parallel.h"
 #include "base/partition_digest.h"
 #include "base/partition_order.h"
 #include "catalog/state/partition_runs.h"
@@ -144,14 +145,14 @@ std::vector<RegionSlices> divide_into_slices(std::span<const RegionPartitions> r
     for (const proto::StoredSlice& slice : region.slices()) generation = std::max(generation, slice.generation() + 1);
   }
   std::vector<RegionSlices> result(regions.size());
-  for (std::size_t index = 0; index < regions.size(); ++index) {
+  run_parallel(regions.size(), [&](std::size_t index) {
     const auto& kept = earlier.empty() ? proto::StoredRegionSlices::default_instance() : earlier[index];
     result[index].stored.set_region(regions[index].region);
     for (Group& group : join_small_groups(group_partitions(regions[index], kept, generation), min_share))
       append_slice(regions[index], group, result[index]);
     for (SliceSummary& summary : result[index].summaries)
       summary.is_inherited = std::ranges::contains(kept.slices(), summary.digest, &proto::StoredSlice::digest);
-  }
+  });
   set_ages(result);
   return result;
 }

@@ -105,12 +105,19 @@ proto::PlanForecast forecast_plan(const RegionSample& sample, const proto::Regio
   proto::PlanForecast forecast;
   if (reservoir.weights.empty()) return forecast;
   const RateTable rates(sample.inputs.log.get_rates(), sample.inputs.log.get_cell_count());
-  const CoresetSelector selector(reservoir, reservoir.weights, sample.anchors.get_row_count());
-  *forecast.mutable_outcome() = selector.forecast_outcome(header);
-  forecast.set_explained_share(estimate_explained_share(reservoir, sample.anchors, sample.inputs.setup));
-  forecast.set_subsampled_weights(
-      compress_cell_totals(selector.sum_subsampled_weights(header.plan(), rates.get_cell_count())));
-  summarize_cells(reservoir, rates, forecast);
+  double explained_share = 0;
+  proto::PlanForecast cell_totals;
+  run_parallel_tasks(
+      {[&] { explained_share = estimate_explained_share(reservoir, sample.anchors, sample.inputs.setup); },
+       [&] {
+         const CoresetSelector selector(reservoir, reservoir.weights, sample.anchors.get_row_count());
+         *forecast.mutable_outcome() = selector.forecast_outcome(header);
+         forecast.set_subsampled_weights(
+             compress_cell_totals(selector.sum_subsampled_weights(header.plan(), rates.get_cell_count())));
+       },
+       [&] { summarize_cells(reservoir, rates, cell_totals); }});
+  forecast.set_explained_share(explained_share);
+  forecast.MergeFrom(cell_totals);
   return forecast;
 }
 

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/error.h"
+#include "base/parallel.h"
 #include "base/partition_order.h"
 #include "base/source_format.h"
 #include "catalog/commands/command_difference.h"
@@ -15,6 +16,8 @@
 
 namespace coreset {
 namespace {
+
+constexpr int kBlockSiteCount = 64;
 
 void check_sites_covered(const DatasetCatalog& catalog, const proto::JobSpecification& specification) {
   const auto& excluded_sites = specification.parameters().excluded_sites();
@@ -66,6 +69,40 @@ void check_files_distinct(const DatasetCatalog& catalog, const proto::VersionLis
   }
 }
 
+// Calls visit_block(block) for consecutive blocks of `versions`, in parallel. The first block's exception wins.
+void for_each_block(proto::VersionList& versions, const auto& visit_block) {
+  const auto blocks = *versions.mutable_versions() | std::views::chunk(kBlockSiteCount);
+  run_parallel_in_order(blocks.size(), get_thread_count(), [&](std::size_t index, std::size_t /*worker_index*/) {
+    visit_block(blocks[static_cast<std::ptrdiff_t>(index)]);
+  });
+}
+
+proto::VersionList describe_sites(const DatasetCatalog& catalog, const proto::JobSpecification& specification) {
+  const proto::JobParameters& parameters = specification.parameters();
+  proto::VersionList versions;
+  for (const proto::Region& region : specification.regions()) {
+    for (const std::string& name : region.sites()) versions.add_versions()->set_site(name);
+  }
+  for_each_block(versions, [&](const auto& block) {
+    // Most sites have the same names.
+    boost::unordered_flat_map<std::string_view, bool> omitted_names;
+    const auto is_omitted = [&](const PartitionState* partition) {
+      const auto [entry, is_new] = omitted_names.try_emplace(partition->get_name());
+      if (is_new)
+        entry->second = !is_partition_in_range(entry->first, parameters.first_partition(), parameters.last_partition());
+      return entry->second;
+    };
+    for (proto::SiteVersion& version : block) {
+      const SiteState* site = find_site(catalog, version.site());
+      if (site == nullptr) continue;
+      std::vector<const PartitionState*> partitions = site->list_current_partitions();
+      std::erase_if(partitions, is_omitted);
+      version = describe_selection(*site, partitions);
+    }
+  });
+  return versions;
+}
+
 }  // namespace
 
 void check_bounds(const DatasetCatalog& catalog, const std::set<std::string>& sites, std::string_view first,
@@ -83,31 +120,14 @@ VersionSelection select_versions(const ClusterConfig& config, const DatasetCatal
   const proto::JobParameters& parameters = specification.parameters();
   std::set<std::string> sites;
   for (const proto::Region& region : specification.regions()) sites.insert_range(region.sites());
-  check_bounds(catalog, sites, parameters.first_partition(), parameters.last_partition());
-  // Most sites have the same names.
-  boost::unordered_flat_map<std::string_view, bool> omitted_names;
-  const auto is_omitted = [&](const PartitionState* partition) {
-    const auto [entry, is_new] = omitted_names.try_emplace(partition->get_name());
-    if (is_new)
-      entry->second = !is_partition_in_range(entry->first, parameters.first_partition(), parameters.last_partition());
-    return entry->second;
-  };
   proto::VersionList versions;
-  for (const proto::Region& region : specification.regions()) {
-    for (const std::string& name : region.sites()) {
-      proto::SiteVersion& version = *versions.add_versions();
-      if (const SiteState* site = find_site(catalog, name)) {
-        std::vector<const PartitionState*> partitions = site->list_current_partitions();
-        std::erase_if(partitions, is_omitted);
-        version = describe_selection(*site, partitions);
-      }
-      version.set_site(name);
-    }
-  }
-  check_schemas_match(catalog, versions);
-  check_files_distinct(catalog, versions);
-  VersionSelection selection = select_holders(config, catalog, std::move(versions));
-  const LateSites late = find_late_sites(catalog, specification, source);
+  run_parallel_tasks({[&] { check_bounds(catalog, sites, parameters.first_partition(), parameters.last_partition()); },
+                      [&] { versions = describe_sites(catalog, specification); }});
+  VersionSelection selection;
+  LateSites late;
+  run_parallel_tasks({[&] { check_schemas_match(catalog, versions); }, [&] { check_files_distinct(catalog, versions); },
+                      [&] { selection = select_holders(config, catalog, versions); },
+                      [&] { late = find_late_sites(catalog, specification, source); }});
   selection.late_sites.insert_range(selection.late_sites.begin(), late.nodes);
   selection.is_range_expired = late.is_range_expired;
   return selection;
