@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/task_context.h"
+
 namespace coreset {
 namespace {
 
@@ -68,6 +70,8 @@ Process& SimulatedCluster::get_process(const NodeConfig& node) const {
 }
 
 void SimulatedCluster::start_process(const NodeConfig& node, const MemoryFileSystem* disk) {
+  // The caller may be a task of the process that has crashed, whose stop token the new one must not inherit.
+  const TaskScope scope({});
   scheduler_.record_event(fmt::format("{} starts", node.name));
   const auto hook = [this](Process& process, std::string_view fault_point) {
     if (fault_hook_) fault_hook_(process, fault_point);

@@ -97,6 +97,39 @@ TEST_F(JobLifecycleTest, RunningJobUsesAHolderThatStoredItsRowsAfterThePin) {
   EXPECT_EQ(jobs->lifecycle.get_job(job_id).result().digest(), expected_digest);
 }
 
+TEST_F(JobLifecycleTest, HoldersAreAskedWhileThePinCommits) {
+  const std::string job_id = submit_job();
+  std::atomic<bool> has_call = false;
+  cluster.set_call_hook([&] {
+    has_call = true;
+    has_call.notify_all();
+  });
+  log.after_next_wait = [&] { has_call.wait(false); };
+  run_jobs();
+  EXPECT_EQ(get_state(job_id), "done");
+}
+
+TEST_F(JobLifecycleTest, HoldersAreAskedAgainIfThePinSelectsAnotherHolder) {
+  proto::JobParameters parameters = make_parameters();
+  parameters.set_first_partition("day");
+  for (const char* site : {"east/0", "east/1", "west/0", "west/1"}) cluster.ingest_rows(site, 50, "day");
+  const std::string job_id = submit_job(parameters);
+  std::atomic<bool> is_committed = false;
+  cluster.set_call_hook([&] { is_committed.wait(false); });
+  log.after_next_wait = [&] {
+    cluster.ingest_rows("west/1", 50, "day", "west/0");
+    cluster.set_reachable("west/1", false);
+    log.after_next_wait = [&] {
+      is_committed = true;
+      is_committed.notify_all();
+    };
+    throw Error(ErrorCode::kUnavailable, "the log has no quorum");
+  };
+  jobs->scheduler.advance_job(job_id);
+  EXPECT_EQ(get_state(job_id), "queued");
+  EXPECT_THAT(jobs->lifecycle.get_job(job_id).progress().blocking_nodes(), testing::IsEmpty());
+}
+
 TEST_F(JobLifecycleTest, DivergedHolderBlocksAJobUntilItsRowsAreAdopted) {
   const std::uint64_t index = log.get_committed_position().index();
   cluster.ingest_rows("west/1", 50, "day");

@@ -2,8 +2,10 @@
 
 #include <fmt/ranges.h>
 
+#include <boost/scope/scope_exit.hpp>
 #include <ranges>
 
+#include "base/task_context.h"
 #include "catalog/commands/catalog_plans.h"
 #include "coordinator/admission/job_admission.h"
 #include "coordinator/admission/pinned_versions.h"
@@ -146,8 +148,10 @@ std::string choose_plan_source(const LeaderContext& leader, ActiveJob& job, cons
   return can_inherit ? start_job_id : std::string();
 }
 
-// Waits for late sites, commits the job's pin, stores its versions and returns them.
-proto::VersionList commit_pin(const LeaderContext& leader, ActiveJob& job, const proto::JobRecord& record) {
+// Waits for late sites, commits the job's pin and stores its versions. Calls `on_selection` under the catalog's lock
+// before each attempt to commit. The last call has the versions that are pinned.
+void commit_pin(const LeaderContext& leader, ActiveJob& job, const proto::JobRecord& record,
+                const std::function<void(const CatalogState&, const proto::VersionList&)>& on_selection) {
   std::optional<proto::JobRecord> cluster_job;
   job.context.retry_operation([&] { cluster_job = load_cluster_job(leader.store, record); });
   std::optional<JobSelection> selection;
@@ -173,6 +177,7 @@ proto::VersionList commit_pin(const LeaderContext& leader, ActiveJob& job, const
     proto::CatalogEntry entry = plan_job_pin(state, job.job_id, parameters.dataset(), selection->record.versions(),
                                              leader.runtime.get_unix_time().count());
     for (proto::JobChange& change : *entry.mutable_job_changes()) change.set_series(record.series());
+    on_selection(state, selection->record.versions());
     return entry;
   };
   while (true) {
@@ -196,7 +201,61 @@ proto::VersionList commit_pin(const LeaderContext& leader, ActiveJob& job, const
     stored.set_first_partition(pinned.first_partition());
     stored.set_last_partition(pinned.last_partition());
   });
-  return pinned.versions();
+}
+
+// The holders to ask about one selection.
+struct HolderCalls {
+  proto::VersionList versions;
+  std::vector<proto::HolderProbe> probes;
+  RegionProbes idle_holders;
+};
+
+HolderCalls plan_holder_calls(const ClusterConfig& config, const CatalogState& state, const proto::JobRecord& record,
+                              const proto::VersionList& versions) {
+  HolderCalls calls{versions};
+  if (record.has_fixed_versions()) return calls;
+  const DatasetCatalog& catalog = state.get_dataset(record.specification().parameters().dataset());
+  calls.probes = list_holder_probes(config, catalog, versions);
+  calls.idle_holders = list_idle_holders(config, catalog, record, versions, calls.probes);
+  return calls;
+}
+
+// Commits the job's pin, and returns the holders' replies and the holders that remain to be asked. The calls change
+// nothing at the holders, so they share the commit's round trip. They are repeated if a later attempt to commit selects
+// other versions.
+std::pair<proto::VersionList, RegionProbes> pin_partitions(const LeaderContext& leader, ActiveJob& job,
+                                                           const proto::JobRecord& record) {
+  const auto call_holders = [&](const HolderCalls& calls) {
+    check_memory(compute_job_size(record.specification(), calls.versions), leader.config.limits);
+    return std::pair(job.get_runner()->pin_versions(calls.versions, calls.probes), calls.idle_holders);
+  };
+  HolderCalls first_calls;
+  std::optional<HolderCalls> later_calls;
+  std::pair<proto::VersionList, RegionProbes> outcome;
+  std::stop_source first_stop_source;
+  std::shared_future<void> first_task;
+  const auto cancel_first_task = [&] {
+    first_stop_source.request_stop();
+    if (first_task.valid()) first_task.wait();
+  };
+  const boost::scope::scope_exit join_task(cancel_first_task);
+  commit_pin(leader, job, record, [&](const CatalogState& state, const proto::VersionList& versions) {
+    if (!first_task.valid()) {
+      first_calls = plan_holder_calls(leader.config, state, record, versions);
+      first_task = leader.runtime.start_task([&] {
+        const TaskScope scope({.stop_token = first_stop_source.get_token()});
+        outcome = call_holders(first_calls);
+      });
+    } else if (later_calls || versions.SerializeAsString() != first_calls.versions.SerializeAsString()) {
+      later_calls = plan_holder_calls(leader.config, state, record, versions);
+    }
+  });
+  if (later_calls) {
+    cancel_first_task();
+    return call_holders(*later_calls);
+  }
+  first_task.get();
+  return outcome;
 }
 
 void clear_pin(const LeaderContext& leader, const proto::JobRecord& record) {
@@ -377,19 +436,9 @@ void add_pin_bytes(const LeaderContext& leader, const std::string& job_id, proto
 }
 
 void pin_job(const LeaderContext& leader, ActiveJob& job, const proto::JobRecord& record) {
-  const proto::JobParameters& parameters = record.specification().parameters();
-  while (parameters.kind() != proto::JOB_KIND_RECLUSTER) {
-    const proto::VersionList versions = commit_pin(leader, job, record);
-    check_memory(compute_job_size(record.specification(), versions), leader.config.limits);
-    std::vector<proto::HolderProbe> probes;
-    RegionProbes idle_holders;
-    if (!record.has_fixed_versions()) {
-      const auto state = leader.catalog.read_state();
-      const DatasetCatalog& catalog = state->get_dataset(parameters.dataset());
-      probes = list_holder_probes(leader.config, catalog, versions);
-      idle_holders = list_idle_holders(leader.config, catalog, record, versions, probes);
-    }
-    if (check_watermarks(leader, job, record, job.get_runner()->pin_versions(versions, probes), idle_holders)) break;
+  while (!is_recluster_job(record)) {
+    const auto [replies, idle_holders] = pin_partitions(leader, job, record);
+    if (check_watermarks(leader, job, record, replies, idle_holders)) break;
   }
   leader.lifecycle.update_active_job(job, [&](proto::JobRecord& stored) {
     if (stored.state() == proto::JOB_STATE_PINNING) stored.set_state(proto::JOB_STATE_QUEUED);

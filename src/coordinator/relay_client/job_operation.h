@@ -14,8 +14,9 @@
 
 namespace coreset {
 
-// What the concurrent tasks of one JobRunner call share. The first task that fails stops the others. Cancellation also
-// stops parallel loops. Thread-safe; one thread constructs and destroys it.
+// What the concurrent tasks of one JobRunner call share. The first task that fails stops the others, as does the stop
+// token of the caller's TaskContext. The job's cancellation also stops parallel loops. Thread-safe; one thread
+// constructs and destroys it.
 class JobOperation {
  public:
   JobOperation(const proto::JobSpecification& job, const JobDependencies& job_dependencies, ByteLedger& job_ledger,
@@ -24,7 +25,8 @@ class JobOperation {
         dependencies(job_dependencies),
         ledger(job_ledger),
         progress(job_progress),
-        stop_callback_(dependencies.stop_token, [this] { stop_tasks(); }) {}
+        stop_callback_(dependencies.stop_token, [this] { stop_tasks(); }),
+        caller_stop_callback_(get_task_context().stop_token, [this] { stop_tasks(); }) {}
   // No write to the job store outlives the call, even one that fails.
   ~JobOperation() { ledger.wait_for_renewal(); }
 
@@ -65,6 +67,7 @@ class JobOperation {
  private:
   std::stop_source stop_source_;
   std::stop_callback<std::function<void()>> stop_callback_;
+  std::stop_callback<std::function<void()>> caller_stop_callback_;
   TaskScope scope_{{.stop_token = dependencies.stop_token}};
   mutable std::mutex mutex_;
   std::exception_ptr first_failure_;

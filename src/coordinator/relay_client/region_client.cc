@@ -107,6 +107,8 @@ RegionClient::RegionClient(JobOperation& operation, const proto::Region& region)
       download_window_(runtime_),
       channel_(operation, region) {
   state_.lock()->relays.resize(region.relays_size());
+  // An abandoned pin step may have left a report.
+  operation.progress.set_blocking_nodes(region.name(), "pin", {});
 }
 
 std::size_t RegionClient::get_log_size() const { return state_.lock()->log.get_size(); }
