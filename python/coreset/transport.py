@@ -32,7 +32,7 @@ CERTIFICATE_RELOAD_SECONDS = 2
 FIRST_RETRY_DELAY_SECONDS = 0.01
 MAX_RETRY_DELAY_SECONDS = 0.25
 # Equals kProtocolVersion in src/rpc/wire_format.h. A coordinator with another one refuses every request.
-PROTOCOL_VERSION = 14
+PROTOCOL_VERSION = 15
 
 Result = TypeVar("Result")
 

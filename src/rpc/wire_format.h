@@ -14,7 +14,7 @@
 namespace coreset {
 
 // Changes whenever nodes of two releases cannot work together.
-inline constexpr std::uint32_t kProtocolVersion = 14;
+inline constexpr std::uint32_t kProtocolVersion = 15;
 
 inline constexpr int kHeartbeatStatus = 102;
 inline constexpr int kReplyStatus = 200;
