@@ -297,4 +297,9 @@
 | [3046](3046-replacement-hid-a-deletion-from-a-listing-ingest.md) | A replacement hid a deletion from an ingest that was listing |
 | [3047](3047-former-store-led-under-another-mount-point.md) | A former SQLite file took over under another mount point |
 | [3080](3080-keyed-retry-undid-a-correction.md) | A keyed retry undid a correction that had changed nothing at its site |
-| [3081](3081-open-remainders-of-appends-gaps-and-late-rows.md) | Open: remainders of the fixes of appends, gaps and late rows |
+| [3081](3081-open-remainders-of-appends-gaps-and-late-rows.md) | Remainders of the fixes of appends, gaps and late rows |
+| [3221](3221-failed-retry-voided-a-partial-refusal.md) | A failed retry voided the refusal of an append |
+| [3222](3222-changed-steps-were-taken-for-gaps.md) | Changed steps and half-years were taken for gaps |
+| [3223](3223-excluded-neighbor-hid-a-lost-return.md) | An excluded neighbor hid a site's lost return |
+| [3224](3224-before-dropped-january-of-one-command.md) | `--before` dropped the newest days of names without a year |
+| [3226](3226-lost-replacement-without-an-adopted-object.md) | A lost replacement without an adopted object removed nothing |

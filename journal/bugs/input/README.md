@@ -59,3 +59,4 @@
 | [2776](2776-rows-beside-the-region-directories.md) | `run` and `predict` omitted rows beside the region directories |
 | [2858](2858-registered-bool8-files-failed-after-an-upgrade.md) | Registered bool8 files failed after an upgrade |
 | [3022](3022-quoted-rows-thousands-and-subtotals.md) | Three rules for tables lost rows or read sums |
+| [3225](3225-three-total-rows-and-a-quoted-first-row.md) | Three rows of sums were read, and a quoted first row was lost |

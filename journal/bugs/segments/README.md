@@ -39,4 +39,5 @@
 | [2765](2765-profile-names-and-case.md) | A feature `Spread` collided with a profile's `spread` |
 | [2882](2882-ids-beside-changed-columns.md) | Segment IDs beside a changed column or scale |
 | [2884](2884-erased-center-took-an-id.md) | The placeholder of an erased center took a segment's rows |
-| [2885](2885-open-nested-cost-of-a-warm-job.md) | Open: `recluster --nested` underestimates the cost after a slow drift |
+| [2885](2885-open-nested-cost-of-a-warm-job.md) | `recluster --nested` underestimated the cost after a slow drift |
+| [3220](3220-shared-day-counted-as-late-rows.md) | The shared day of a window counted as late rows |

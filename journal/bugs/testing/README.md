@@ -12,3 +12,7 @@
 | [2406](2406-chains-too-small-to-fail.md) | The chains in CI could not show a stale plan |
 | [2514](2514-tests-that-depended-on-timing.md) | Tests that depended on timing, or could not fail |
 | [2590](2590-open-bugs-and-their-tests.md) | Open bugs and their tests |
+| [3100](3100-audit-searched-a-restored-disk-too-early.md) | The audit searched a restored disk before its daemon had reached a coordinator |
+| [3101](3101-audit-deleted-a-dataset-that-never-existed.md) | The fleet audit waited for the deletion of a dataset that never existed |
+| [3102](3102-overlapping-notifications-in-the-log.md) | The log did not pair the two lines of overlapping notifications |
+| [3227](3227-more-tests-of-open-bugs.md) | More tests of open bugs |

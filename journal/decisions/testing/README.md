@@ -27,3 +27,4 @@
 | [2240](2240-full-size-with-power-losses.md) | The full size with power losses | |
 | [2380](2380-histories-of-fleet-commands.md) | Histories of fleet commands, series and copies | |
 | [2801](2801-sites-api-traffic-on-the-emulated-links.md) | The sites' API traffic crosses the emulated links |
+| [3200](3200-whole-nights-at-full-size.md) | Whole nights at 30 billion rows, in uneven regions | |
