@@ -20,8 +20,9 @@ namespace {
 // Only an entry whose caller has failed waits for this.
 constexpr Milliseconds kFollowInterval{1000};
 // A round ends once its sites have ended, so the wait only bounds the age of the progress. It doubles, since each round
-// crosses a metered link.
-constexpr Milliseconds kFirstWait{1000};
+// crosses a metered link. A site that ends between two rounds waits for the first one's commit, so the first wait
+// outlasts the seven round trips of a small remote ingest.
+constexpr Milliseconds kFirstWait{2000};
 constexpr Milliseconds kMaxWait{16'000};
 // The delay between rounds in which no site runs.
 constexpr Milliseconds kFirstRetryDelay{100};
