@@ -93,8 +93,11 @@ void check_bound_form(Names names, std::string_view bound) {
   if (bound.empty() || bound == kNullPartitionName || numbered_names.empty() || std::ranges::contains(names, bound))
     return;
   const auto get_letters = [](std::string_view name) {
-    return std::string(std::from_range, list_tokens(name, false) | std::views::filter(is_letter) |
-                                            std::views::transform(&NameToken::character));
+    std::string letters;
+    for (NameTokenReader reader(name, false); reader.has_token();) {
+      if (const NameToken token = reader.read_token(); is_letter(token)) letters += static_cast<char>(token.character);
+    }
+    return letters;
   };
   const std::string first_letters = get_letters(numbered_names.front());
   const bool has_varying_words =
@@ -107,11 +110,12 @@ void check_bound_form(Names names, std::string_view bound) {
     const DateDigits date = find_date_digits(name);
     return !date.digits.empty() && bound.substr(0, bound.find_first_of(kDigits)) == date.prefix;
   };
-  check_argument(std::ranges::count_if(numbered_names, has_bound_form) >
-                     std::ranges::count_if(numbered_names, is_date_of_other_form),
-                 "bound={:?} has another form than the partitions' names, such as {:?}; write it with their fields and "
-                 "separators",
-                 bound, std::ranges::max(numbered_names, is_partition_before));
+  const auto other_count = std::ranges::count_if(numbered_names, is_date_of_other_form);
+  if (!(numbered_names | std::views::filter(has_bound_form) | std::views::drop(other_count)).empty()) return;
+  throw Error(ErrorCode::kInvalidArgument,
+              "bound={:?} has another form than the partitions' names, such as {:?}; write it with their fields and "
+              "separators",
+              bound, std::ranges::max(numbered_names, is_partition_before));
 }
 
 // Returns the first number of `name` for which `is_match` holds, or a token without digits.

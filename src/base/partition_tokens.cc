@@ -1,13 +1,13 @@
 #include "base/partition_tokens.h"
 
 #include <algorithm>
-#include <array>
 #include <bit>
 #include <charconv>
 #include <cmath>
 #include <cstddef>
 #include <tuple>
 
+#include "base/bytes.h"
 #include "base/partition_order.h"
 
 namespace coreset {
@@ -39,14 +39,21 @@ std::optional<double> parse_number(std::string_view text) {
   return value;
 }
 
-bool starts_with_digit(std::string_view text) { return !text.empty() && text.front() >= '0' && text.front() <= '9'; }
+bool is_digit(char character) { return character >= '0' && character <= '9'; }
+bool starts_with_digit(std::string_view text) { return !text.empty() && is_digit(text.front()); }
+
+// Whether the name may be one number with a sign or an exponent. A date's hyphens are neither.
+bool has_sign_or_exponent(std::string_view name) {
+  return name.starts_with('-') ||
+         std::ranges::any_of(name, [](char character) { return character == 'e' || character == 'E'; });
+}
 
 }  // namespace
 
 NameTokenReader::NameTokenReader(std::string_view name, bool has_fractions)
     : remainder_(name),
       has_fractions_(has_fractions),
-      number_(name.find_first_of("-eE") == name.npos ? std::nullopt : parse_number(name)) {}
+      number_(has_sign_or_exponent(name) ? parse_number(name) : std::nullopt) {}
 
 NameToken NameTokenReader::read_token() {
   if (number_) {
@@ -60,7 +67,10 @@ NameToken NameTokenReader::read_token() {
       take_prefix(1);
       token.fraction = take_digits();
     }
-    token.value = parse_number(text.substr(0, text.size() - remainder_.size())).value_or(HUGE_VAL);
+    const auto append_digit = [](double value, char digit) { return 10 * value + (digit - '0'); };
+    token.value = token.fraction.empty() && token.integer.size() <= kExactDigitCount
+                      ? std::ranges::fold_left(token.integer, 0.0, append_digit)
+                      : parse_number(text.substr(0, text.size() - remainder_.size())).value_or(HUGE_VAL);
     return token;
   }
   if (remainder_.size() >= 3 && remainder_.front() == '%') {
@@ -78,6 +88,10 @@ std::string_view NameTokenReader::take_prefix(std::size_t size) {
   const std::string_view prefix = remainder_.substr(0, size);
   remainder_.remove_prefix(prefix.size());
   return prefix;
+}
+
+std::string_view NameTokenReader::take_digits() {
+  return take_prefix(std::ranges::find_if_not(remainder_, is_digit) - remainder_.begin());
 }
 
 bool is_compact_date(std::string_view digits) {
@@ -113,9 +127,7 @@ std::weak_ordering compare_tokens(NameTokenReader left, NameTokenReader right, b
 
 std::string make_partition_sort_key(std::string_view name) {
   std::string key;
-  const auto append_integer = [&](std::uint64_t value) {
-    key.append_range(std::bit_cast<std::array<char, sizeof(value)>>(std::byteswap(value)));
-  };
+  const auto append_integer = [&](std::uint64_t value) { append_value(key, std::byteswap(value)); };
   for (NameTokenReader reader(name, may_have_fractions(name)); reader.has_token();) {
     const NameToken token = reader.read_token();
     key += static_cast<char>(token.character);

@@ -38,7 +38,7 @@ class NameTokenReader {
 
  private:
   std::string_view take_prefix(std::size_t size);
-  std::string_view take_digits() { return take_prefix(remainder_.find_first_not_of(kDigits)); }
+  std::string_view take_digits();
 
   std::string_view remainder_;
   bool has_fractions_;
