@@ -8,7 +8,7 @@ from pathlib import Path
 
 from licenses import copy_licenses, list_compiled_files
 
-# coresetd loads the module from its own directory.
+# The programs load the module from their own directory.
 PROGRAM_NAMES = ("coreset", "coresetd", "libcoreset_readers.so")
 EXTENSION_LIBRARY_DIRECTORY = "extension_libraries"
 

@@ -17,8 +17,8 @@
 #include "cli/coreset/commands.h"
 #include "cli/coreset/interrupt.h"
 #include "cli/coreset/progress.h"
+#include "formats/arrow/arrow_functions.h"
 #include "formats/arrow/input_checks.h"
-#include "formats/arrow/parquet_writer.h"
 #include "formats/npy.h"
 #include "formats/output_file.h"
 #include "model/model.h"
@@ -66,7 +66,7 @@ class PointConverter {
  public:
   PointConverter(const std::filesystem::path& path, std::span<const double> weights, std::size_t dimension,
                  const ParquetMetadata& metadata)
-      : writer_(path, dimension, metadata, std::is_same_v<T, double>),
+      : writer_(get_arrow_functions().create_coreset_writer(path, dimension, metadata, std::is_same_v<T, double>)),
         weights_(weights),
         row_size_bytes_(dimension * sizeof(T)),
         batch_(kBatchSizeBytes / row_size_bytes_ + 1, dimension) {}
@@ -86,14 +86,14 @@ class PointConverter {
                                                  missing_size, next_offset_ - offset);
       next_offset_ += copied_size;
       if (copied_size == missing_size)
-        writer_.append_rows(batch_.get_view().slice_rows(0, row_count), weights_.subspan(first_row, row_count));
+        writer_->append_rows(batch_.get_view().slice_rows(0, row_count), weights_.subspan(first_row, row_count));
     }
   }
 
-  void commit_file() { writer_.commit(); }
+  void commit_file() { writer_->commit(); }
 
  private:
-  CoresetWriter writer_;
+  std::unique_ptr<CoresetWriter> writer_;
   std::span<const double> weights_;
   std::size_t row_size_bytes_;
   BasicMatrix<T> batch_;
@@ -135,8 +135,8 @@ std::vector<std::string> write_parquet_files(ApiClient& client, const std::files
   const Float64Matrix centers = read_npy_float64_matrix(directory / kCentersFile);
   std::vector<std::int64_t> ids(centers.get_row_count());
   std::ranges::iota(ids, 0);
-  write_centers_parquet(directory / kCentersParquetFile, ids, centers,
-                        report.at("cluster_sizes").get<std::vector<double>>(), metadata);
+  get_arrow_functions().write_centers_parquet(directory / kCentersParquetFile, ids, centers,
+                                              report.at("cluster_sizes").get<std::vector<double>>(), metadata);
   if (is_centers_only) return {kCentersParquetFile};
   download_coreset_parquet(client, report.at("job_id"), directory / kCoresetParquetFile,
                            read_npy_vector(directory / kWeightsFile), centers.get_dimension(), metadata);

@@ -11,7 +11,7 @@
 #include "base/object_uri.h"
 #include "base/partition_order.h"
 #include "cli/coreset/run_input.h"
-#include "formats/arrow/parquet_writer.h"
+#include "formats/arrow/arrow_functions.h"
 #include "formats/output_file.h"
 #include "site/row_labeling.h"
 #include "storage/partitions/object_files.h"
@@ -68,8 +68,9 @@ class LabelExporter {
     ParquetMetadata metadata = {
         {"job_id", request.job_id}, {"source_job_id", request.source_job_id}, {"parameters", request.parameters}};
     metadata.insert_range(request.metadata);
-    writer_ = std::make_unique<AssignmentWriter>(request.output_path, total_row_count_ == 0 ? request.id_type : id_type,
-                                                 metadata, /*has_partitions=*/true, request.id_format);
+    writer_ = get_arrow_functions().create_assignment_writer(request.output_path,
+                                                             total_row_count_ == 0 ? request.id_type : id_type,
+                                                             metadata, /*has_partitions=*/true, request.id_format);
   }
 
   // If the label file does not list its partitions, they are those of `store`, unless that is null.

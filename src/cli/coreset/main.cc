@@ -11,7 +11,7 @@
 #include "cli/coreset/supervision.h"
 #include "cli/exit_process.h"
 #include "cli/literal_arguments.h"
-#include "formats/arrow/s3_object_store.h"
+#include "formats/arrow/arrow_functions.h"
 
 namespace coreset {
 namespace {
@@ -56,7 +56,7 @@ int report_failure(ErrorCode code, const char* message) {
 int run_program(int argument_count, char** arguments) {
   // Standard output is reserved for results.
   spdlog::set_default_logger(spdlog::stderr_logger_mt("coreset"));
-  set_object_store_provider(get_s3_object_store);
+  set_object_store_provider(load_s3_object_store);
   CLI::App app{"Distributed k-means on a small weighted coreset", "coreset"};
   app.set_version_flag("--version", "coreset " CORESET_VERSION);
   app.require_subcommand(1);

@@ -11,9 +11,9 @@
 #include "cli/coreset/progress.h"
 #include "cli/coreset/reader_options.h"
 #include "cli/coreset/run_input.h"
+#include "formats/arrow/arrow_functions.h"
 #include "formats/arrow/input_checks.h"
 #include "formats/arrow/open_row_reader.h"
-#include "formats/arrow/parquet_writer.h"
 #include "formats/source_rows.h"
 #include "model/predictor.h"
 
@@ -83,15 +83,17 @@ class FileLabeler {
     if (skipped_row_count_ > 0)
       fmt::print(stderr, "warning: skipped {} invalid rows, such as {}\n", skipped_row_count_,
                  skipped_row_description_);
-    open_writer().commit();
+    open_writer().commit({});
     return {{"row_count", row_count_}, {"skipped_row_count", skipped_row_count_}, {"cost", cost_}};
   }
 
  private:
   AssignmentWriter& open_writer() {
     if (writer_) return *writer_;
-    return writer_.emplace(output_path_, id_type_, ParquetMetadata{{"source_job_id", predictor_.get_model().job_id}},
-                           /*has_partitions=*/false, id_format_.value_or(""));
+    writer_ = get_arrow_functions().create_assignment_writer(
+        output_path_, id_type_, ParquetMetadata{{"source_job_id", predictor_.get_model().job_id}},
+        /*has_partitions=*/false, id_format_.value_or(""));
+    return *writer_;
   }
 
   // A model without names takes the columns by position.
@@ -134,13 +136,13 @@ class FileLabeler {
           static_cast<float>(predictor_.get_model().transform.is_cosine ? costs[row] : std::sqrt(costs[row]));
       if (labels[row] >= 0) cost_ += costs[row] * (chunk.weights.empty() ? 1 : chunk.weights[row]);
     }
-    writer_.value().append_rows({.site = site,
-                                 .first_row_index = site_row_counts_[std::string(site)],
-                                 .ids = chunk.ids,
-                                 .labels = std::vector<std::int32_t>(labels.begin(), labels.end()),
-                                 .distances = distances,
-                                 .file = file,
-                                 .file_row_indexes = chunk.file_row_indexes});
+    writer_->append_rows({.site = site,
+                          .first_row_index = site_row_counts_[std::string(site)],
+                          .ids = chunk.ids,
+                          .labels = std::vector<std::int32_t>(labels.begin(), labels.end()),
+                          .distances = distances,
+                          .file = file,
+                          .file_row_indexes = chunk.file_row_indexes});
     site_row_counts_[std::string(site)] += row_count;
     row_count_ += row_count;
   }
@@ -148,7 +150,7 @@ class FileLabeler {
   std::filesystem::path output_path_;
   Predictor predictor_;
   ReaderOptions reader_options_;
-  std::optional<AssignmentWriter> writer_;
+  std::unique_ptr<AssignmentWriter> writer_;
   IdType id_type_ = IdType::kNone;
   std::optional<std::string> id_format_;
   std::string tensor_layout_;

@@ -12,7 +12,7 @@
 #include "cli/coreset/fetch.h"
 #include "cli/coreset/label_file_export.h"
 #include "features/original_units.h"
-#include "formats/arrow/parquet_writer.h"
+#include "formats/arrow/arrow_functions.h"
 #include "formats/npy.h"
 
 namespace coreset {
@@ -117,14 +117,15 @@ void write_profile(const ProfileOptions& options) {
   ParquetMetadata metadata = {{"coreset.job_id", options.job_id}};
   const std::vector<TableColumn> columns =
       make_segment_columns(profile, download_original_centers(client, options.job_id));
-  write_table_parquet(options.segments_path, columns, metadata);
+  get_arrow_functions().write_table_parquet(options.segments_path, columns, metadata);
   if (options.moves_path.empty()) return;
   metadata["coreset.is_complete"] = moves.at("is_complete").dump();
-  write_table_parquet(options.moves_path,
-                      {{"from_label", moves.at("from_labels").get<Counts>()},
-                       {"to_label", moves.at("to_labels").get<Counts>()},
-                       {moves.at("is_complete") ? "row_count" : "min_row_count", moves.at("row_counts").get<Counts>()}},
-                      metadata);
+  get_arrow_functions().write_table_parquet(
+      options.moves_path,
+      {{"from_label", moves.at("from_labels").get<Counts>()},
+       {"to_label", moves.at("to_labels").get<Counts>()},
+       {moves.at("is_complete") ? "row_count" : "min_row_count", moves.at("row_counts").get<Counts>()}},
+      metadata);
 }
 
 const CommandRegistration kProfile("profile", [](CLI::App& command) {

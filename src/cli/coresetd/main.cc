@@ -17,10 +17,11 @@
 #include "cli/coreset/interrupt.h"
 #include "cli/coresetd/json_log.h"
 #include "cli/coresetd/node_catalog.h"
-#include "cli/coresetd/reader_module.h"
 #include "cli/exit_process.h"
 #include "cli/literal_arguments.h"
 #include "coordinator/coordinator.h"
+#include "formats/arrow/arrow_functions.h"
+#include "formats/arrow/open_row_reader.h"
 #include "relay/log_file.h"
 #include "relay/relay_service.h"
 #include "relay/session_marks.h"
@@ -65,11 +66,11 @@ void wait_for_shutdown(const NodeConfig& node, const std::function<void()>& expi
 }
 
 void run_site(ClusterConfig config, const std::filesystem::path& config_path, const NodeConfig& node) {
-  set_object_store_provider(get_object_store_in_module);
+  set_object_store_provider(load_s3_object_store);
   DirectoryLock directory_lock(get_system_file_system(), node.directory);
   SegmentStore store(get_system_file_system(), node.directory, node.name, get_system_runtime(),
                      {.open_row_source = &open_synthetic_source,
-                      .open_row_reader = &open_row_reader_in_module,
+                      .open_row_reader = &open_row_reader,
                       .import_directory = std::bind_front(import_node_directory, config_path, node.name),
                       .identify_disk = [&directory_lock] { return directory_lock.identify_disk(); },
                       .retention = config.limits.get_retention()});

@@ -1,9 +1,6 @@
 #include "formats/arrow/input_checks.h"
 
-#include <arrow/util/key_value_metadata.h>
 #include <fcntl.h>
-#include <parquet/exception.h>
-#include <parquet/file_reader.h>
 
 #include <algorithm>
 #include <map>
@@ -16,8 +13,7 @@
 #include "base/hash.h"
 #include "base/object_uri.h"
 #include "base/runtime.h"
-#include "formats/arrow/arrow_input_file.h"
-#include "formats/arrow/arrow_status.h"
+#include "formats/arrow/arrow_functions.h"
 #include "formats/arrow/open_row_reader.h"
 #include "formats/file_confinement.h"
 #include "formats/input_listing.h"
@@ -29,39 +25,34 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// Returns null if `path` is no Parquet file.
-std::shared_ptr<parquet::FileMetaData> read_footer(const fs::path& path, bool skips_confinement = false) {
+// Returns nothing if `path` is no Parquet file.
+std::optional<ParquetFooter> read_footer(const fs::path& path, bool skips_confinement = false) {
   try {
-    if (get_input_type(path) != fs::file_type::regular) return nullptr;
-    return parquet::ParquetFileReader::Open(make_arrow_file(std::make_shared<InputFile>(path, skips_confinement)))
-        ->metadata();
-  } catch (const parquet::ParquetException& error) {
-    rethrow_io_error(error, path);
-    return nullptr;
+    if (get_input_type(path) != fs::file_type::regular) return std::nullopt;
+    return get_arrow_functions().read_parquet_footer(std::make_shared<InputFile>(path, skips_confinement), path);
   } catch (const fs::filesystem_error&) {
-    return nullptr;
+    return std::nullopt;
   } catch (const Error& error) {
     if (error.get_code() != ErrorCode::kPermissionDenied) throw;
-    return nullptr;
+    return std::nullopt;
   }
 }
 
 // Reads the _metadata of the canonical ancestor of an input. A root may be one directory of a table, so this file may
 // be above the roots, unless it is a link. Only its entries below the input are used.
-std::shared_ptr<parquet::FileMetaData> read_ancestor_footer(const fs::path& directory) {
+std::optional<ParquetFooter> read_ancestor_footer(const fs::path& directory) {
   const fs::path path = directory / "_metadata";
   if (is_path_allowed(path)) return read_footer(path);
   if (is_object_uri(path)) return read_footer(path, true);
   const FileDescriptor descriptor(PinnedPath(path).open_file(O_PATH));
-  return descriptor.is_open() ? read_footer(pin_open_file(descriptor.get(), path), true) : nullptr;
+  return descriptor.is_open() ? read_footer(pin_open_file(descriptor.get(), path), true) : std::nullopt;
 }
 
-// Returns the files that `summary`, the _metadata of `directory` or null, lists.
-std::set<fs::path> list_summary_files(const fs::path& directory,
-                                      const std::shared_ptr<parquet::FileMetaData>& summary) {
+// Returns the files that `summary`, the _metadata of `directory` if it has one, lists.
+std::set<fs::path> list_summary_files(const fs::path& directory, const std::optional<ParquetFooter>& summary) {
   std::set<fs::path> files;
-  for (int index = 0; summary && summary->num_columns() > 0 && index < summary->num_row_groups(); ++index) {
-    const fs::path path = summary->RowGroup(index)->ColumnChunk(0)->file_path();
+  if (!summary) return files;
+  for (const fs::path& path : summary->row_group_paths) {
     if (path.empty() || path.is_absolute()) return {};  // It does not describe this directory.
     files.insert(is_object_uri(directory) ? directory / path.lexically_normal()
                                           : (directory / path).lexically_normal());
@@ -80,8 +71,8 @@ void check_files_are_listed(const fs::path& root, const std::set<fs::path>& list
                             std::span<const fs::path> files) {
   for (const fs::path& path : files) {
     // A summary lists row groups, so it omits a file without rows.
-    const auto footer = listed_files.contains(path) ? nullptr : read_footer(path);
-    if (footer && footer->num_rows() > 0) refuse_summary(root, "does not list", path);
+    const auto footer = listed_files.contains(path) ? std::nullopt : read_footer(path);
+    if (footer && footer->row_count > 0) refuse_summary(root, "does not list", path);
   }
 }
 
@@ -130,9 +121,9 @@ struct ContentOrder {
 
 std::optional<std::string> find_parquet_metadata(const fs::path& path, std::string_view key) {
   const auto footer = read_footer(path);
-  const auto key_values = footer == nullptr ? nullptr : footer->key_value_metadata();
-  if (key_values == nullptr || !key_values->Contains(key)) return std::nullopt;
-  return key_values->Get(key).ValueUnsafe();
+  if (!footer) return std::nullopt;
+  const auto entry = footer->metadata.find(std::string(key));
+  return entry == footer->metadata.end() ? std::nullopt : std::optional(entry->second);
 }
 
 RowPredicate make_row_predicate(ReaderOptions options) {
@@ -140,7 +131,7 @@ RowPredicate make_row_predicate(ReaderOptions options) {
   return [options = std::move(options)](const fs::path& path) {
     try {
       if (get_input_type(path) != fs::file_type::regular) return true;
-      if (const auto footer = read_footer(path)) return footer->num_rows() > 0;
+      if (const auto footer = read_footer(path)) return footer->row_count > 0;
       RowBatch batch;
       return open_row_reader(path, options)->read_batch(batch);
     } catch (const Error& error) {

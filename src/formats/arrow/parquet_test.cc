@@ -12,11 +12,15 @@
 #include <fstream>
 #include <sstream>
 
+#include "formats/arrow/arrow_functions.h"
 #include "formats/arrow/open_row_reader.h"
 #include "formats/arrow/parquet_writer.h"
 #include "formats/reader_test_fixture.h"
 
 namespace coreset {
+
+const ArrowFunctions& get_arrow_functions() { return kCoresetArrowFunctions; }
+
 namespace {
 
 using testing::AllOf;
@@ -381,10 +385,10 @@ TEST_F(ParquetTest, TruncatedFileIsRefused) {
 TEST_F(ParquetTest, CoresetRoundTripsAcrossRowGroupsWithItsMetadata) {
   Matrix points(50'000, 100);
   std::ranges::iota(points.get_mutable_view().get_values(), 0);
-  CoresetWriter writer(get_file_path(), 100, {{"versions", "[1]"}});
-  writer.append_rows(points.get_view().slice_rows(0, 1), std::vector{2.5});
-  writer.append_rows(points.get_view().slice_rows(1, 49'999), std::vector<double>(49'999, 2.5));
-  writer.commit();
+  const auto writer = create_coreset_writer(get_file_path(), 100, {{"versions", "[1]"}});
+  writer->append_rows(points.get_view().slice_rows(0, 1), std::vector{2.5});
+  writer->append_rows(points.get_view().slice_rows(1, 49'999), std::vector<double>(49'999, 2.5));
+  writer->commit();
   EXPECT_TRUE(std::ranges::equal(read_file().values, points.get_view().get_values()));
   EXPECT_TRUE(read_file({.feature_columns = {"weight"}}).values == std::vector<float>(50'000, 2.5F));
   const auto metadata = parquet::ParquetFileReader::OpenFile(get_file_path())->metadata();
@@ -394,9 +398,9 @@ TEST_F(ParquetTest, CoresetRoundTripsAcrossRowGroupsWithItsMetadata) {
 
 TEST_F(ParquetTest, FullDiskWhileWritingIsResourceExhausted) {
   try {
-    CoresetWriter writer("/dev/full", 100, {});
-    writer.append_rows(Matrix(1000, 100, 1), std::vector<double>(1000, 1));
-    writer.commit();
+    const auto writer = create_coreset_writer("/dev/full", 100, {});
+    writer->append_rows(Matrix(1000, 100, 1), std::vector<double>(1000, 1));
+    writer->commit();
     FAIL() << "expected an error";
   } catch (const Error& error) {
     EXPECT_EQ(error.get_code(), ErrorCode::kResourceExhausted) << error.what();
@@ -417,12 +421,12 @@ TEST_F(ParquetTest, AssignmentsKeepEachTypeOfId) {
   for (const auto& [id_type, ids] : std::vector<std::pair<IdType, Ids>>{{IdType::kNone, {"0", "1"}},
                                                                         {IdType::kInteger, {"-5", "9007199254740993"}},
                                                                         {IdType::kString, {"07", "é"}}}) {
-    AssignmentWriter writer(get_file_path(), id_type, {});
+    const auto writer = create_assignment_writer(get_file_path(), id_type, {});
     for (std::size_t row = 0; row < ids.size(); ++row) {
-      writer.append_rows(
+      writer->append_rows(
           {"site", row, id_type == IdType::kNone ? Ids{} : Ids{ids[row]}, std::vector{3}, std::vector{0.5F}});
     }
-    writer.commit();
+    writer->commit({});
     const FileContents contents = read_file({.feature_columns = {"label", "distance"}, .id_column = "id"});
     EXPECT_THAT(contents.values, ElementsAre(3, 0.5, 3, 0.5));
     EXPECT_EQ(contents.ids, ids);
@@ -430,7 +434,8 @@ TEST_F(ParquetTest, AssignmentsKeepEachTypeOfId) {
 }
 
 TEST_F(ParquetTest, UncommittedWriterLeavesNoFile) {
-  AssignmentWriter(get_file_path(), IdType::kNone, {}).append_rows({"site", 0, {}, std::vector{3}, std::vector{0.5F}});
+  create_assignment_writer(get_file_path(), IdType::kNone, {})
+      ->append_rows({"site", 0, {}, std::vector{3}, std::vector{0.5F}});
   EXPECT_TRUE(std::filesystem::is_empty(get_path("")));
 }
 

@@ -159,30 +159,49 @@ std::shared_ptr<arrow::Field> make_field(const char* name, std::shared_ptr<arrow
   return arrow::field(name, std::move(type), /*nullable=*/false);
 }
 
-}  // namespace
+class ParquetCoresetWriter final : public CoresetWriter {
+ public:
+  explicit ParquetCoresetWriter(TableWriter table) : table_(std::move(table)) {}
 
-struct CoresetWriter::State {
-  TableWriter table;
+  void append_rows(MatrixView points, std::span<const double> weights) override {
+    table_.append_columns({wrap_rows(points), wrap_values(weights)});
+  }
+  void append_rows(Float64MatrixView points, std::span<const double> weights) override {
+    table_.append_columns({wrap_rows(points), wrap_values(weights)});
+  }
+  void commit() override { table_.commit(); }
+
+ private:
+  TableWriter table_;
 };
 
-CoresetWriter::CoresetWriter(const std::filesystem::path& path, std::size_t dimension, const ParquetMetadata& metadata,
-                             bool is_float64) {
+class ParquetAssignmentWriter final : public AssignmentWriter {
+ public:
+  ParquetAssignmentWriter(TableWriter table, IdType id_type, bool has_partitions,
+                          std::shared_ptr<arrow::DataType> id_column_type)
+      : table_(std::move(table)),
+        id_type_(id_type),
+        has_partitions_(has_partitions),
+        id_column_type_(std::move(id_column_type)) {}
+
+  void append_rows(const AssignedRows& rows) override;
+  void commit(const std::function<bool()>& should_replace) override { table_.commit(should_replace); }
+
+ private:
+  TableWriter table_;
+  IdType id_type_;
+  bool has_partitions_;
+  std::shared_ptr<arrow::DataType> id_column_type_;
+};
+
+}  // namespace
+
+std::unique_ptr<CoresetWriter> create_coreset_writer(const std::filesystem::path& path, std::size_t dimension,
+                                                     const ParquetMetadata& metadata, bool is_float64) {
   const auto vector_type = is_float64 ? make_vector_type<double>(dimension) : make_vector_type<float>(dimension);
   const arrow::FieldVector fields = {make_field("vector", vector_type), make_field("weight", arrow::float64())};
-  state_ = std::make_unique<State>(TableWriter(path, fields, dimension + fields.size(), metadata));
+  return std::make_unique<ParquetCoresetWriter>(TableWriter(path, fields, dimension + fields.size(), metadata));
 }
-
-CoresetWriter::~CoresetWriter() = default;
-
-void CoresetWriter::append_rows(MatrixView points, std::span<const double> weights) {
-  state_->table.append_columns({wrap_rows(points), wrap_values(weights)});
-}
-
-void CoresetWriter::append_rows(Float64MatrixView points, std::span<const double> weights) {
-  state_->table.append_columns({wrap_rows(points), wrap_values(weights)});
-}
-
-void CoresetWriter::commit() { state_->table.commit(); }
 
 void write_table_parquet(const std::filesystem::path& path, const std::vector<TableColumn>& columns,
                          const ParquetMetadata& metadata) {
@@ -208,43 +227,34 @@ void write_centers_parquet(const std::filesystem::path& path, std::span<const st
   writer.commit();
 }
 
-struct AssignmentWriter::State {
-  TableWriter table;
-  IdType id_type;
-  bool has_partitions;
-  std::shared_ptr<arrow::DataType> id_column_type;
-};
-
-AssignmentWriter::AssignmentWriter(const std::filesystem::path& path, IdType id_type, const ParquetMetadata& metadata,
-                                   bool has_partitions, std::string_view id_format) {
+std::unique_ptr<AssignmentWriter> create_assignment_writer(const std::filesystem::path& path, IdType id_type,
+                                                           const ParquetMetadata& metadata, bool has_partitions,
+                                                           std::string_view id_format) {
   const auto id_column_type = id_type == IdType::kString ? get_text_id_type(id_format) : arrow::int64();
   arrow::FieldVector fields = {make_field("site", arrow::utf8()), make_field("id", id_column_type),
                                make_field("label", arrow::int64()), make_field("distance", arrow::float32())};
   if (id_type == IdType::kNone)
     fields.append_range(std::array{arrow::field("file", arrow::utf8()), arrow::field("file_row", arrow::int64())});
   if (has_partitions) fields.push_back(arrow::field("partition", arrow::utf8()));
-  state_ = std::make_unique<State>(TableWriter(path, fields, fields.size(), metadata), id_type, has_partitions,
-                                   id_column_type);
+  return std::make_unique<ParquetAssignmentWriter>(TableWriter(path, fields, fields.size(), metadata), id_type,
+                                                   has_partitions, id_column_type);
 }
 
-AssignmentWriter::~AssignmentWriter() = default;
-
-void AssignmentWriter::append_rows(const AssignedRows& rows) {
-  TableWriter& table = state_->table;
+void ParquetAssignmentWriter::append_rows(const AssignedRows& rows) {
   std::vector<std::int64_t> integers(rows.ids.empty() ? rows.labels.size() : rows.ids.size());
   std::ranges::iota(integers, static_cast<std::int64_t>(rows.first_row_index));
   std::shared_ptr<arrow::Array> id_column = wrap_values<std::int64_t>(integers);
   arrow::StringBuilder builder;
-  if (state_->id_type == IdType::kString) {
+  if (id_type_ == IdType::kString) {
     for (std::size_t row = 0; row < integers.size(); ++row) {
-      table.check_status(rows.ids.empty() ? builder.Append(std::to_string(integers[row]))
-                                          : builder.Append(rows.ids[row]));
+      table_.check_status(rows.ids.empty() ? builder.Append(std::to_string(integers[row]))
+                                           : builder.Append(rows.ids[row]));
     }
-    table.check_status(builder.Finish(&id_column));
-    auto typed_column = arrow::compute::Cast(*id_column, state_->id_column_type);
+    table_.check_status(builder.Finish(&id_column));
+    auto typed_column = arrow::compute::Cast(*id_column, id_column_type_);
     // Arrow's message quotes the ID.
     if (!typed_column.ok())
-      throw Error(ErrorCode::kInvalidArgument, "cannot write an ID: expected a {}", state_->id_column_type->ToString());
+      throw Error(ErrorCode::kInvalidArgument, "cannot write an ID: expected a {}", id_column_type_->ToString());
     id_column = std::move(typed_column).ValueUnsafe();
   } else {
     for (std::size_t row = 0; row < rows.ids.size(); ++row) {
@@ -256,22 +266,20 @@ void AssignmentWriter::append_rows(const AssignedRows& rows) {
   }
   const auto repeat_value = [&](const arrow::Scalar& value) {
     auto result = arrow::MakeArrayFromScalar(value, std::ssize(rows.labels));
-    table.check_status(result.status());
+    table_.check_status(result.status());
     return std::move(result).ValueUnsafe();
   };
   const std::vector<std::int64_t> labels(rows.labels.begin(), rows.labels.end());
   arrow::ArrayVector columns = {repeat_value(make_text(rows.site)), id_column, wrap_values<std::int64_t>(labels),
                                 wrap_values(rows.distances)};
   const std::vector<std::int64_t> file_rows(rows.file_row_indexes.begin(), rows.file_row_indexes.end());
-  if (state_->id_type == IdType::kNone) {
+  if (id_type_ == IdType::kNone) {
     columns.push_back(file_rows.empty() ? repeat_value(arrow::StringScalar()) : repeat_value(make_text(rows.file)));
     columns.push_back(file_rows.empty() ? repeat_value(arrow::Int64Scalar()) : wrap_values<std::int64_t>(file_rows));
   }
-  if (state_->has_partitions)
+  if (has_partitions_)
     columns.push_back(repeat_value(rows.partition ? make_text(*rows.partition) : arrow::StringScalar()));
-  table.append_columns(columns);
+  table_.append_columns(columns);
 }
-
-void AssignmentWriter::commit(const std::function<bool()>& should_replace) { state_->table.commit(should_replace); }
 
 }  // namespace coreset

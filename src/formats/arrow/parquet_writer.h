@@ -1,4 +1,5 @@
 // Parquet output. Each file replaces `path` atomically once complete. I/O errors throw as in OutputFile.
+// The programs call these functions through get_arrow_functions.
 #pragma once
 
 #include <cstdint>
@@ -24,20 +25,17 @@ using ParquetMetadata = std::map<std::string, std::string>;
 // thread-safe.
 class CoresetWriter {
  public:
-  CoresetWriter(const std::filesystem::path& path, std::size_t dimension, const ParquetMetadata& metadata,
-                bool is_float64 = false);
   // Leaves no file unless commit() has succeeded.
-  ~CoresetWriter();
+  virtual ~CoresetWriter() = default;
 
   // The type of `points` must agree with `is_float64`.
-  void append_rows(MatrixView points, std::span<const double> weights);
-  void append_rows(Float64MatrixView points, std::span<const double> weights);
-  void commit();
-
- private:
-  struct State;
-  std::unique_ptr<State> state_;
+  virtual void append_rows(MatrixView points, std::span<const double> weights) = 0;
+  virtual void append_rows(Float64MatrixView points, std::span<const double> weights) = 0;
+  virtual void commit() = 0;
 };
+
+std::unique_ptr<CoresetWriter> create_coreset_writer(const std::filesystem::path& path, std::size_t dimension,
+                                                     const ParquetMetadata& metadata, bool is_float64 = false);
 
 // Columns: id (int64), vector (fixed-size list of float64), cluster_size (float64).
 void write_centers_parquet(const std::filesystem::path& path, std::span<const std::int64_t> ids,
@@ -72,19 +70,17 @@ struct AssignedRows {
 // IdType::kString and int64 otherwise. IdType::kNone adds the columns file and file_row (int64). Not thread-safe.
 class AssignmentWriter {
  public:
-  // `has_partitions` adds partition as the last column. `id_format` gives text IDs their numeric type again.
-  AssignmentWriter(const std::filesystem::path& path, IdType id_type, const ParquetMetadata& metadata,
-                   bool has_partitions = false, std::string_view id_format = {});
   // Leaves no file unless commit() has succeeded.
-  ~AssignmentWriter();
+  virtual ~AssignmentWriter() = default;
 
-  void append_rows(const AssignedRows& rows);
-  // See OutputFile::commit.
-  void commit(const std::function<bool()>& should_replace = {});
-
- private:
-  struct State;
-  std::unique_ptr<State> state_;
+  virtual void append_rows(const AssignedRows& rows) = 0;
+  // See OutputFile::commit. `should_replace` may be empty.
+  virtual void commit(const std::function<bool()>& should_replace) = 0;
 };
+
+// `has_partitions` adds partition as the last column. `id_format` gives text IDs their numeric type again.
+std::unique_ptr<AssignmentWriter> create_assignment_writer(const std::filesystem::path& path, IdType id_type,
+                                                           const ParquetMetadata& metadata, bool has_partitions = false,
+                                                           std::string_view id_format = {});
 
 }  // namespace coreset
