@@ -4,6 +4,7 @@
 #include <cmath>
 #include <numeric>
 #include <ranges>
+#include <tuple>
 
 #include "base/message.h"
 
@@ -11,9 +12,9 @@ namespace coreset {
 namespace {
 
 // A relay fetches the other slices and trains the final row model in about this share of a thin link's time.
-constexpr double kPreferredShare = 0.2;
+constexpr double kPreferredShare = 0.26;
 // The byte budget's margin covers this share of the coreset, even if the final plan can use none of its rows.
-constexpr double kMaxShare = 0.25;
+constexpr double kMaxShare = 0.27;
 // Of a region's reservoir, in requests for parts. A smaller one is fetched within the added round trip.
 constexpr double kMinBatchCount = 8;
 // A row's attributes cross the link twice, which must be small beside its values.
@@ -83,7 +84,10 @@ std::unique_ptr<CoresetTransfer> start_provisional_transfer(JobOperation& operat
     region.plan.set_expected_priority_row_count(
         std::llround(share * static_cast<double>(plan.expected_priority_row_count())));
   }
-  return std::make_unique<CoresetTransfer>(operation, regions, decoded_parts, std::move(request));
+  auto transfer = std::make_unique<CoresetTransfer>(operation, regions, decoded_parts, std::move(request));
+  // The links are idle until the first rows are encoded, so the other slices must not take the relays' cores yet.
+  for (std::size_t region = 0; region < regions.size(); ++region) std::ignore = transfer->get_keys(region);
+  return transfer;
 }
 
 }  // namespace coreset
