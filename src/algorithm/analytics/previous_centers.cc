@@ -29,6 +29,7 @@ std::string decode_previous_centers(const proto::AssignCenters& message, std::si
   const std::string_view centers = message.centers();
   std::string_view remaining = message.previous_centers();
   std::string rows;
+  rows.reserve(centers.size() + remaining.size());
   for (const std::uint32_t index : message.shared_center_indexes()) {
     const std::size_t offset = index * row_size_bytes;
     check_argument(
