@@ -164,7 +164,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--dimension", type=int, help="default: 4 to 48")
     parser.add_argument("--reservoirs", type=float, help="a window's rows over a reservoir's (default: 3 to 9)")
     parser.add_argument("--incidents", type=float, default=INCIDENTS_PER_WINDOW, help="default: %(default)s a window")
-    parser.add_argument("--window-days", type=int, help="default: 6 to 10; above 16, the search omits the new day")
+    parser.add_argument("--window-days", type=int, help="default: 6 to 10")
     parser.add_argument("--workers", type=int, default=1, help="concurrent chains; also set OMP_NUM_THREADS")
     parser.add_argument("--threads", type=int, help="of each node")
     return parser.parse_args()

@@ -3,7 +3,6 @@
 import json
 import os
 import signal
-from pathlib import Path
 
 import numpy as np
 import pytest
@@ -30,7 +29,6 @@ class Nights:
         self.means = np.random.default_rng(0).normal(size=(K, DIMENSION))
         self.partitions = {}
         self.last_day = -1
-        self.day_count = DAY_COUNT
 
     def add_day(self, sites=None, change_rows=lambda rows: rows):
         self.last_day += 1
@@ -45,19 +43,19 @@ class Nights:
             )
 
     def add_window(self, **options):
-        for _ in range(self.day_count):
+        for _ in range(DAY_COUNT):
             self.add_day(**options)
 
     def get_options(self, previous):
         return {
-            "first_partition": str(self.last_day + 1 - self.day_count),
+            "first_partition": str(self.last_day + 1 - DAY_COUNT),
             "warm_start_job_id": previous and previous["job_id"],
             "site_timeout_seconds": 60,
         }
 
     def run_job(self, previous=None, **options):
         """Returns the report of a job on the window, after checking its weight and the coreset's cost."""
-        first_day = self.last_day + 1 - self.day_count
+        first_day = self.last_day + 1 - DAY_COUNT
         job = self.client.submit_job(K, **self.get_options(previous), **options)
         self.client.wait_for_job(job["job_id"])
         output = self.client.fetch_output(job["job_id"])
@@ -123,32 +121,6 @@ def test_sliding_window_keeps_the_plan_and_fetches_only_the_new_day(nights, opti
     assert_inherited(rerun, first)
     assert rerun["digest"] == report["digest"]
     assert count_site_bytes(rerun) > count_site_bytes(first) / 2
-
-
-@pytest.mark.parametrize(
-    ("change_rows", "options", "outcome"),
-    [
-        (lambda rows: rows, {}, "uses"),
-        (lambda rows: rows, {"metric": "cosine"}, "uses"),
-        (lambda rows: rows + np.random.default_rng(1).normal(size=rows.shape), {}, "discards"),
-    ],
-    ids=["ordinary", "cosine", "costly day"],
-)
-def test_search_omits_a_new_day_only_if_it_has_a_small_share_of_the_cost(nights, change_rows, options, outcome):
-    nights.day_count = 20
-    nights.add_window()
-    first = nights.run_job(**options)
-    nights.add_day(change_rows=change_rows)
-
-    report = nights.run_job(first, **options)
-    rerun = nights.rerun_job(report)
-
-    assert_inherited(report, first)
-    log = Path(nights.list_nodes("coordinator")[0]["log"]).read_text()
-    for job in (report, rerun):
-        assert f"job_id={job['job_id']} {outcome} its search on the kept slices" in log
-    assert (rerun["digest"], rerun["solver"]) == (report["digest"], report["solver"])
-    assert report["estimated_cost"] <= 1.01 * nights.run_job(**options)["estimated_cost"]
 
 
 def test_restarted_nodes_with_or_without_their_slices_give_the_same_digest(nights):

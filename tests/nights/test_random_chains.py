@@ -125,6 +125,29 @@ def test_explained_share_follows_the_rows_under_an_inherited_plan(tmp_path):
     assert not all(night.is_inherited for night in nights)
 
 
+def test_one_day_of_a_long_window_can_make_very_different_centers_better(tmp_path):
+    k, day_count = 100, 28
+    levels = np.random.default_rng(1).normal(size=(k, 32))
+    levels -= levels.mean(axis=0)
+    levels /= np.linalg.norm(levels, axis=1, keepdims=True)
+
+    def join_two_fields(first_scale):
+        def change_rows(rows, random):
+            rows[:] = np.hstack(levels[random.integers(k, size=(2, len(rows)))]) + random.normal(0, 0.02, rows.shape)
+            rows[:, :32] *= first_scale
+
+        return change_rows
+
+    # The first field gives the better segments, until one day lacks it.
+    changes = dict.fromkeys(range(day_count), join_two_fields(1.005)) | {day_count: join_two_fields(0)}
+    days = ScriptedDays(1, k, 64, day_count, 4000, 1, None, 0, changes)
+
+    [night] = run_random_chain(days, 1, tmp_path, threads=2)
+
+    assert night.is_inherited
+    assert night.violations == []
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="solutions from scratch differ by up to 1.2% here")
 def test_warm_job_costs_as_little_as_a_cold_job_that_finds_a_rare_local_optimum(tmp_path):
     [night] = run_random_chain(draw_chain(2039), 1, tmp_path, threads=2)

@@ -21,3 +21,4 @@
 | [2423](2423-local-optima-of-outliers.md) | Jobs with k = 50 ended in poor local optima of their outliers |
 | [2424](2424-open-recluster-local-optima.md) | Open: `recluster` and a job find different local optima |
 | [2412](2412-warm-and-cold-jobs-find-different-optima.md) | Open: a warm job and a cold job find different local optima |
+| [3251](3251-one-day-decides-between-two-optima.md) | A search that omitted the new day chose the worse of two optima |

@@ -29,3 +29,5 @@
 | [2830](2830-the-log-removes-attachments-and-keeps-its-entries.md) | The log removes attachments, and keeps its entries |
 | [2900](2900-a-retry-has-the-position-of-its-first-attempt.md) | A retry has the position of its first attempt |
 | [2963](2963-a-missing-volume-needs-consent.md) | A job store under a missing volume needs consent |
+| [3180](3180-one-days-ingest-at-800-sites.md) | One day's ingest at 800 sites |
+| [3181](3181-the-nights-other-commands-at-800-sites.md) | The night's other commands at 800 sites |

@@ -31,4 +31,4 @@
 | [2022](2022-centers-for-the-next-night.md) | Centers for the next night | |
 | [2080](2080-nested-segments.md) | Nested segments | |
 | [2161](2161-work-before-the-parts-arrive.md) | More of an ordinary night runs before its parts arrive | |
-| [3250](3250-the-solution-from-scratch-starts-with-the-job.md) | The solution from scratch starts with the job | |
+| [3250](3250-overlapping-the-solution-from-scratch.md) | Overlapping the solution from scratch | |

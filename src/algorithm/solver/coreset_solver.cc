@@ -53,43 +53,17 @@ CoresetSolution measure_final_centers(CoresetSampler& sampler, Float64MatrixView
   return {.solution = {.clusters = std::move(clusters)}, .is_warm = true, .mobility = Mobility::kNone};
 }
 
-// Returns whether `rows`, which are among those of `solution`, have a small share of its cost and of its centers.
-bool has_small_share(const WeightedRows& rows, const Solution& solution) {
-  const Float64Moments& clusters = solution.clusters;
-  const Assignment assignment = find_nearest_centers(rows.points, clusters.means);
-  std::vector<double> weights(clusters.weights.size());
-  double cost = 0;
-  for (const auto [weight, label, row_cost] : std::views::zip(rows.weights, assignment.labels, assignment.costs)) {
-    weights[label] += weight;
-    cost += weight * row_cost;
-  }
-  // A center belongs to the rows in proportion to their weight in its cluster.
-  double center_count = 0;
-  for (const auto [weight, total_weight] : std::views::zip(weights, clusters.weights))
-    center_count += weight > 0 ? weight / std::max(weight, total_weight) : 0;
-  return cost < kMaxUnsearchedShare * solution.cost &&
-         center_count <= kMaxUnsearchedShare * static_cast<double>(weights.size());
-}
-
 }  // namespace
 
 CoresetSolution solve_coreset(CoresetSampler& sampler, const SolverOptions& options) {
   const std::uint64_t row_count = sampler.get_row_count();
   const double final_fraction = choose_final_fraction(row_count, options.k);
-  const double fraction = choose_search_range(row_count, options.k).end_fraction;
+  const double fraction = std::min(choose_sample_fraction(row_count, count_search_rows(options.k)), final_fraction);
   Solution cold = solve_kmeans(read_fitted_rows(sampler, 0, fraction), options);
   // If the sample has no more distinct rows than centers, the centers must be all distinct rows of the coreset.
   if (cold.cost == 0) return {solve_kmeans(sampler.read_sample(0, 1), options, std::move(cold))};
   if (final_fraction == fraction) return {std::move(cold)};
   return {solve_kmeans(read_fitted_rows(sampler, 0, final_fraction), options, std::move(cold))};
-}
-
-std::optional<CoresetSolution> extend_solution(CoresetSampler& sampler, const SolverOptions& options, Solution start,
-                                               const std::function<CoresetSample(SampleRange)>& read_unsearched_rows) {
-  const double fraction = choose_final_fraction(sampler.get_row_count(), options.k);
-  Solution solution = solve_kmeans(read_fitted_rows(sampler, 0, fraction), options, std::move(start));
-  if (!has_small_share(remove_validation_rows(read_unsearched_rows({0, fraction})), solution)) return std::nullopt;
-  return CoresetSolution{std::move(solution)};
 }
 
 std::optional<CoresetSolution> adapt_centers(CoresetSampler& sampler, const SolverOptions& options,
@@ -126,11 +100,6 @@ std::optional<CoresetSolution> converge_centers(CoresetSampler& sampler, const S
 double choose_sample_fraction(std::uint64_t coreset_row_count, std::size_t row_count) {
   const double fraction = static_cast<double>(row_count) / static_cast<double>(std::max(row_count, coreset_row_count));
   return std::ceil(fraction * CoresetSampler::kRangeCount) / CoresetSampler::kRangeCount;
-}
-
-SampleRange choose_search_range(std::uint64_t coreset_row_count, std::size_t k) {
-  return {0, std::min(choose_sample_fraction(coreset_row_count, count_search_rows(k)),
-                      choose_final_fraction(coreset_row_count, k))};
 }
 
 double choose_final_fraction(std::uint64_t coreset_row_count, std::size_t k) {

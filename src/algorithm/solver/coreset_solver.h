@@ -3,7 +3,6 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
-#include <functional>
 #include <optional>
 
 #include "algorithm/solver/center_moves.h"
@@ -27,17 +26,8 @@ struct CoresetSolution {
   Mobility mobility = Mobility::kAll;  // For refinement.
 };
 
-// Solves from scratch: searches on a small sample, and adapts the result to a larger one.
+// Solves from scratch.
 CoresetSolution solve_coreset(CoresetSampler& sampler, const SolverOptions& options);
-
-// The most that rows may have of the weight, the cost and the centers if the search from scratch omits them.
-inline constexpr double kMaxUnsearchedShare = 1.0 / 16;
-
-// Like solve_coreset(), for the result `start` of a search that omitted the rows of `read_unsearched_rows`. Any centers
-// cost at least as much on all rows as on the searched ones. So a search on all rows has only two more things to gain:
-// the cost of the omitted rows, and the centers that went to them. Returns nothing unless both are small.
-std::optional<CoresetSolution> extend_solution(CoresetSampler& sampler, const SolverOptions& options, Solution start,
-                                               const std::function<CoresetSample(SampleRange)>& read_unsearched_rows);
 
 // Returns the result of try_warm_start() on two samples, or nothing if `centers` is empty.
 std::optional<CoresetSolution> adapt_centers(CoresetSampler& sampler, const SolverOptions& options,
@@ -54,9 +44,6 @@ std::optional<CoresetSolution> converge_centers(CoresetSampler& sampler, const S
 
 // Returns the smallest end_fraction of a sample that has `row_count` rows, or 1.
 double choose_sample_fraction(std::uint64_t coreset_row_count, std::size_t row_count);
-
-// Returns the range of the sample on which a cold start searches.
-SampleRange choose_search_range(std::uint64_t coreset_row_count, std::size_t k);
 
 // Returns the end_fraction of the last sample of a cold start.
 double choose_final_fraction(std::uint64_t coreset_row_count, std::size_t k);

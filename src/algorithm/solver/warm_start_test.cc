@@ -189,31 +189,6 @@ TEST_F(WarmStartTest, UnrelatedCentersAreRefinedLikeAColdStart) {
   EXPECT_LE(measure_cost_ratio(), 1.01);
 }
 
-TEST(ExtendSolutionTest, NeedsAnotherSearchIfUnsearchedRowsTakeMuchOfTheCostOrManyCenters) {
-  constexpr std::size_t kK = 64;
-  constexpr std::size_t kNewRowCount = 1000;
-  const WeightedPoints kept = TestPopulation(kK, 16, 0.8, 0, 0, 1).draw_rows(30 * kNewRowCount, 1);
-  const Solution start = solve_kmeans(kept, {.k = kK});
-  const auto is_extended = [&](const std::function<float(std::size_t row, std::size_t column, float value)>& change) {
-    WeightedPoints rows = kept;
-    for (std::size_t row = 0; row < kNewRowCount; ++row) {
-      for (auto [column, value] : std::views::enumerate(rows.points.get_row(row))) value = change(row, column, value);
-    }
-    MemorySampler sampler(rows);
-    MemorySampler new_sampler(
-        {rows.points.get_view().slice_rows(0, kNewRowCount), std::span(rows.weights).first(kNewRowCount)});
-    return extend_solution(sampler, {.k = kK}, start, std::bind_front(&MemorySampler::read_rows, &new_sampler))
-        .has_value();
-  };
-  RandomStream random{2};
-
-  EXPECT_TRUE(is_extended([](std::size_t, std::size_t, float value) { return value; }));
-  EXPECT_FALSE(is_extended(
-      [&](std::size_t, std::size_t, float value) { return value + 0.2F * static_cast<float>(random.draw_normal()); }));
-  // Eight distant points take an eighth of the centers, and then cost nothing.
-  EXPECT_FALSE(is_extended([](std::size_t row, std::size_t column, float) { return row % 8 == column ? 100.0F : 0; }));
-}
-
 TEST_F(WarmStartTest, AddedDuplicateAndDistantCentersAllGetRows) {
   run_job();
   options_.k += 4;

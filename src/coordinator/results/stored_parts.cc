@@ -2,22 +2,12 @@
 
 #include <fmt/ranges.h>
 
-#include "base/hash.h"
 #include "base/message.h"
 
 namespace coreset {
 
 std::string get_index_key(int attempt, const std::string& region) {
   return fmt::format("coreset/{}/index/{}", attempt, region);
-}
-
-RegionKeys RegionKeys::make_keys(const std::string& region, const std::string& header,
-                                 std::span<const SliceSummary> slices, const proto::PartLayout& layout) {
-  proto::PartIndex index;
-  index.set_header_digest(compute_checksum(header));
-  for (const SliceSummary& slice : slices) index.add_slice_digests(slice.digest);
-  *index.mutable_layout() = layout;
-  return {region, std::move(index)};
 }
 
 std::optional<RegionKeys> RegionKeys::load_keys(BlobReader& blobs, int attempt, const std::string& region) {

@@ -9,7 +9,6 @@
 
 #include "algorithm/coreset/coreset_part.h"
 #include "algorithm/coreset/coreset_plan.h"
-#include "algorithm/plan/slices.h"
 #include "coordinator/relay_client/job_context.h"
 
 namespace coreset {
@@ -34,9 +33,6 @@ class RegionKeys {
  public:
   RegionKeys(std::string region, proto::PartIndex index) : region_(std::move(region)), index_(std::move(index)) {}
 
-  // `header` is the serialized proto::RegionHeader.
-  static RegionKeys make_keys(const std::string& region, const std::string& header,
-                              std::span<const SliceSummary> slices, const proto::PartLayout& layout);
   // Returns nothing if the job has stored no header in that attempt. The rows of a header of version 1 are one slice.
   static std::optional<RegionKeys> load_keys(BlobReader& blobs, int attempt, const std::string& region);
 

@@ -11,6 +11,7 @@
 #include "algorithm/coreset/anchor_weights.h"
 #include "algorithm/coreset/part_batches.h"
 #include "algorithm/solver/coreset_solver.h"
+#include "base/hash.h"
 #include "base/message.h"
 #include "base/parallel.h"
 
@@ -26,7 +27,11 @@ constexpr std::size_t kFirstStreamCount = 2;
 constexpr double kMaxCachedRowRatio = 4;
 
 RegionKeys make_keys(const std::string& region, const RegionCoresetRequest& request, const std::string& header) {
-  return RegionKeys::make_keys(region, header, request.slices, request.plan.layout());
+  proto::PartIndex index;
+  index.set_header_digest(compute_checksum(header));
+  for (const SliceSummary& slice : request.slices) index.add_slice_digests(slice.digest);
+  *index.mutable_layout() = request.plan.layout();
+  return {region, std::move(index)};
 }
 
 // Returns nothing if the provisional header of `region` is missing or damaged.
@@ -373,14 +378,9 @@ std::shared_ptr<const RowAttributes> CoresetTransfer::read_attributes(const Part
   });
 }
 
-std::shared_ptr<const CompactPart> CoresetTransfer::read_compact_part(const PartLocation& part) const {
-  return load_or_download_part(part, std::bind_front(&DecodedParts::read_part, &decoded_parts_));
-}
-
-std::vector<SampledPart> CoresetTransfer::read_sampled_parts(SampleRange range, bool should_skip_inherited) const {
+std::vector<SampledPart> CoresetTransfer::read_sampled_parts(SampleRange range) {
   std::vector<const PartLocation*> parts;
   for (const PartLocation& part : parts_) {
-    if (should_skip_inherited && request_.regions[part.region].slices[part.slice].is_inherited) continue;
     if (is_part_sampled(part.range, range)) parts.push_back(&part);
   }
   std::vector<SampledPart> samples(parts.size());
@@ -388,7 +388,10 @@ std::vector<SampledPart> CoresetTransfer::read_sampled_parts(SampleRange range, 
   std::vector<std::size_t> order(std::from_range, std::views::iota(0UZ, parts.size()));
   std::ranges::stable_partition(order, [&](std::size_t index) { return !parts[index]->batch_index; });
   run_concurrently(operation_.dependencies.runtime, parts.size(), get_thread_count(), [&](std::size_t position) {
-    operation_.run_task([&] { samples[order[position]].part = read_compact_part(*parts[order[position]]); });
+    operation_.run_task([&] {
+      samples[order[position]].part =
+          load_or_download_part(*parts[order[position]], std::bind_front(&DecodedParts::read_part, &decoded_parts_));
+    });
   });
   for (auto [sample, part] : std::views::zip(samples, parts))
     sample = {&get_weights(part->region), part->range.is_priority, std::move(sample.part), part->age};
@@ -408,11 +411,6 @@ SearchedSample CoresetTransfer::read_searched_rows(SampleRange range, Float64Mat
   SearchedSample sample{assemble_sample(parts, request_.plan.dimension, /*should_match_anchors=*/true), {}};
   sample.search = decoded_parts_.search_sample(parts, sample.rows.points, centers);
   return sample;
-}
-
-CoresetSample CoresetTransfer::read_new_rows(SampleRange range) const {
-  return assemble_sample(read_sampled_parts(range, /*should_skip_inherited=*/true), request_.plan.dimension,
-                         /*should_match_anchors=*/false);
 }
 
 DeliveredError CoresetTransfer::get_delivered_error() const {

@@ -72,14 +72,11 @@ class CoresetTransfer final : public CoresetSampler {
   [[nodiscard]] const RegionKeys& get_keys(std::size_t region) const;
   [[nodiscard]] const PartCodec& get_codec(std::size_t region) const;
   [[nodiscard]] const RegionWeights& get_weights(std::size_t region) const;
-  // `part` is an element of list_parts(). These download it again if its blob is damaged.
+  // `part` is an element of list_parts(). Both download it again if its blob is damaged.
   [[nodiscard]] std::shared_ptr<const RowAttributes> read_attributes(const PartLocation& part) const;
   [[nodiscard]] std::shared_ptr<const PartRows> read_part(const PartLocation& part) const;
-  [[nodiscard]] std::shared_ptr<const CompactPart> read_compact_part(const PartLocation& part) const;
   [[nodiscard]] CoresetSample read_rows(SampleRange range) override;
   [[nodiscard]] SearchedSample read_searched_rows(SampleRange range, Float64MatrixView centers) override;
-  // As read_rows(), for the slices that are not inherited.
-  [[nodiscard]] CoresetSample read_new_rows(SampleRange range) const;
   [[nodiscard]] DeliveredError get_delivered_error() const;
   void wait_for_parts() const;
   // Returns the rows that did not cross a link. Reads each part that has not been read.
@@ -130,8 +127,7 @@ class CoresetTransfer final : public CoresetSampler {
   // Returns the rows of load(blobs, key, codec), a shared pointer to a DecodedPart.
   template <typename Load>
   auto load_or_download_part(const PartLocation& part, const Load& load) const;
-  [[nodiscard]] std::vector<SampledPart> read_sampled_parts(SampleRange range,
-                                                            bool should_skip_inherited = false) const;
+  [[nodiscard]] std::vector<SampledPart> read_sampled_parts(SampleRange range);
   void finish_download(std::size_t part_count);
 
   JobOperation& operation_;

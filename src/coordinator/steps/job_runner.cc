@@ -15,7 +15,6 @@
 #include "coordinator/steps/assign_step.h"
 #include "coordinator/steps/center_steps.h"
 #include "coordinator/steps/reservoir_steps.h"
-#include "coordinator/steps/solve_step.h"
 #include "coordinator/steps/summary_steps.h"
 
 namespace coreset {
@@ -75,13 +74,6 @@ proto::JobResult cluster_rows(JobOperation& operation, RegionClients& regions, s
   DecodedParts decoded_parts(operation.dependencies.runtime);
   if (sources.plan_source != nullptr && sources.can_reuse_rows) decoded_parts.start_prefetch(*sources.plan_source);
   ReservoirSteps steps(operation, regions, setups, decoded_parts);
-  KeptRowSearch kept_row_search(operation, decoded_parts);
-  if (const SourceJob* source = sources.plan_source;
-      source != nullptr && sources.can_reuse_rows && !sources.is_warm_start_final) {
-    SolverOptions options = make_solver_options(job);
-    options.is_cosine = decode_transform(source->result.transform(), job.dimension()).has_unit_centers();
-    kept_row_search.start_search(*source, options, [&steps, source] { return steps.predict_slices(*source); });
-  }
   InitialCenters initial_centers;
   const ReservoirSteps::GetCenters get_initial_centers = [&](const MeasureOutcome& rows) {
     const proto::RowTransform& units = rows.index_plan.transform();
@@ -96,9 +88,8 @@ proto::JobResult cluster_rows(JobOperation& operation, RegionClients& regions, s
   };
   ReservoirOutcome outcome = steps.sample_rows(sources, get_initial_centers);
   const auto summarize_outcome = [&] {
-    return summarize_reservoirs(
-        operation, regions, {job, outcome.transform, sources, initial_centers, steps, decoded_parts, kept_row_search},
-        outcome);
+    return summarize_reservoirs(operation, regions,
+                                {job, outcome.transform, sources, initial_centers, steps, decoded_parts}, outcome);
   };
   auto summary = summarize_outcome();
   if (!summary) {

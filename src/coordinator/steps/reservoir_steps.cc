@@ -110,13 +110,6 @@ ReservoirOutcome ReservoirSteps::inherit_plan(const SourceJob& source, const Get
   return outcome;
 }
 
-std::vector<RegionSlices> ReservoirSteps::predict_slices(const SourceJob& source) const {
-  const proto::StoredPlan earlier = load_plan(source);
-  check_plan_partitions(job_, partitions_, earlier);
-  return divide_into_slices(partitions_, std::vector(std::from_range, earlier.regions()),
-                            earlier.plan().min_slice_share());
-}
-
 ReservoirOutcome ReservoirSteps::sample_rows(const JobSources& sources, const GetCenters& get_initial_centers) {
   if (sources.plan_source == nullptr) return make_plan(get_initial_centers);
   std::string reason;

@@ -31,9 +31,6 @@ class ReservoirSteps final : private RegionChannel {
   // the scaled centers of the warm start in the units of its argument, or none.
   [[nodiscard]] ReservoirOutcome sample_rows(const JobSources& sources, const GetCenters& get_initial_centers);
 
-  // Returns the slices that the job has under the plan of `source`, or throws StalePlan. Thread-safe.
-  [[nodiscard]] std::vector<RegionSlices> predict_slices(const SourceJob& source) const;
-
   // The others follow sample_rows. This has the transform of the job's plan.
   [[nodiscard]] const MeasureOutcome& get_measured() const {
     return inherited_measured_ ? *inherited_measured_ : measured_.value();

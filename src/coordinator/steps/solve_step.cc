@@ -1,7 +1,5 @@
 #include "coordinator/steps/solve_step.h"
 
-#include <spdlog/spdlog.h>
-
 #include "algorithm/refinement/center_refinement.h"
 #include "base/bytes.h"
 #include "base/message.h"
@@ -11,22 +9,11 @@ namespace {
 
 constexpr const char* kSolutionKey = "solution";
 
-proto::CenterSolution solve_cold(JobOperation& operation, const proto::JobSetup& job, CoresetTransfer& transfer,
-                                 KeptRowSearch& kept_row_search) {
-  const SolverOptions options = make_solver_options(job);
-  std::optional<CoresetSolution> found;
-  if (std::optional<Solution> start = kept_row_search.finish_search(transfer, options)) {
-    found = extend_solution(transfer, options, std::move(*start),
-                            std::bind_front(&CoresetTransfer::read_new_rows, &transfer));
-    spdlog::info("job_id={} {} its search on the kept slices", operation.specification.job_id(),
-                 found ? "uses" : "discards");
-  }
-  if (!found) found = solve_coreset(transfer, options);
+proto::CenterSolution solve_cold(const proto::JobSetup& job, CoresetSampler& sampler, bool is_complete) {
+  CoresetSolution found = solve_coreset(sampler, make_solver_options(job));
   // Refinement would see the same rows, and only add quantization errors to their means.
-  if (transfer.get_request().regions.front().plan.is_complete() &&
-      choose_final_fraction(transfer.get_row_count(), job.k()) == 1)
-    found->mobility = Mobility::kNone;
-  return encode_solution(*found);
+  if (is_complete && choose_final_fraction(sampler.get_row_count(), job.k()) == 1) found.mobility = Mobility::kNone;
+  return encode_solution(found);
 }
 
 }  // namespace
@@ -35,15 +22,14 @@ SolverOptions make_solver_options(const proto::JobSetup& job) {
   return {job.k(), job.seed(), job.max_magnitude(), job.has_unit_centers()};
 }
 
-ColdSolver::ColdSolver(JobOperation& operation, const proto::JobSetup& job, CoresetTransfer& transfer,
-                       KeptRowSearch& kept_row_search)
+ColdSolver::ColdSolver(JobOperation& operation, const proto::JobSetup& job, CoresetSampler& sampler, bool is_complete)
     : checkpoint_key_(operation.get_checkpoint_key(kSolutionKey)),
       solve_task_(operation,
-                  [this, &operation, &job, &transfer, &kept_row_search] {
+                  [this, &operation, &job, &sampler, is_complete] {
                     const auto stored = operation.dependencies.context.load_blob(checkpoint_key_);
                     has_checkpoint_ = stored.has_value();
-                    solution_ = stored ? parse_message<proto::CenterSolution>(*stored)
-                                       : solve_cold(operation, job, transfer, kept_row_search);
+                    solution_ =
+                        stored ? parse_message<proto::CenterSolution>(*stored) : solve_cold(job, sampler, is_complete);
                   }),
       checkpoint_task_(operation, [this, &operation] {
         solve_task_.wait_until_done();

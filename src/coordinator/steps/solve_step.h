@@ -6,7 +6,6 @@
 #include "algorithm/solver/coreset_solver.h"
 #include "coordinator/relay_client/job_operation.h"
 #include "coordinator/steps/background_task.h"
-#include "coordinator/steps/kept_row_search.h"
 #include "proto/refinement.pb.h"
 #include "proto/setup.pb.h"
 
@@ -18,9 +17,8 @@ namespace coreset {
 // from a checkpoint, and reads no rows. Thread-safe.
 class ColdSolver {
  public:
-  // The references must outlive the object, which uses `kept_row_search` until it has the solution.
-  ColdSolver(JobOperation& operation, const proto::JobSetup& job, CoresetTransfer& transfer,
-             KeptRowSearch& kept_row_search);
+  // The references must outlive the object. `is_complete` says that the coreset consists of all reservoir rows.
+  ColdSolver(JobOperation& operation, const proto::JobSetup& job, CoresetSampler& sampler, bool is_complete);
 
   // Does not wait for the checkpoint.
   [[nodiscard]] const proto::CenterSolution& wait_for_solution() const;

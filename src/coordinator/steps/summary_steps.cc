@@ -131,10 +131,7 @@ std::expected<proto::JobResult, std::string> summarize_reservoirs(JobOperation& 
   const proto::JobSetup& job = inputs.job;
   const InitialCenters& initial_centers = inputs.initial_centers;
   const JobPlan plan(job);
-  if (reservoirs.inherited_headers.empty()) {
-    inputs.kept_row_search.discard_search();
-    inputs.decoded_parts.clear_parts();
-  }
+  if (reservoirs.inherited_headers.empty()) inputs.decoded_parts.clear_parts();
   CoresetPlanner planner(operation, regions, inputs, reservoirs);
   const bool is_complete = planner.get_any_plan().is_complete();
   std::optional<CoresetTransfer> transfer(std::in_place, operation, regions, inputs.decoded_parts,
@@ -153,7 +150,7 @@ std::expected<proto::JobResult, std::string> summarize_reservoirs(JobOperation& 
   RefineOutcome refined;
   std::optional<ColdSolver> cold_solver;
   operation.run_task([&] {
-    if (!initial_centers.is_final) cold_solver.emplace(operation, job, *transfer, inputs.kept_row_search);
+    if (!initial_centers.is_final) cold_solver.emplace(operation, job, *transfer, is_complete);
     const proto::CenterSolution solution = run_solve_step(operation, job, *transfer, initial_centers, cold_solver);
     inputs.decoded_parts.clear_searches();
     refined = run_refine_step(operation, regions, solution,
@@ -169,7 +166,6 @@ std::expected<proto::JobResult, std::string> summarize_reservoirs(JobOperation& 
     if (cold_solver) cold_solver->wait_for_checkpoint();
   });
   cold_solver.reset();
-  inputs.kept_row_search.discard_search();
   const RefinedCenters& clusters = refined.clusters;
   if (!refined.statistics.is_warm_start_kept()) {
     finished.reset();

@@ -5,7 +5,6 @@
 
 #include "coordinator/relay_client/region_client.h"
 #include "coordinator/results/decoded_parts.h"
-#include "coordinator/steps/kept_row_search.h"
 #include "coordinator/steps/reservoir_steps.h"
 #include "coordinator/steps/solve_step.h"
 
@@ -19,7 +18,6 @@ struct SummaryInputs {
   const InitialCenters& initial_centers;
   ReservoirSteps& reservoir_steps;
   DecodedParts& decoded_parts;
-  KeptRowSearch& kept_row_search;
 };
 
 // Runs every step after the reservoirs exist: anchors, coreset, solve, refine, calibrate, finish and store. Leaves the
