@@ -1,7 +1,9 @@
 """After random histories, no file of any node has the rows or IDs that were purged, dropped or deleted."""
 
 import random
+import stat
 from contextlib import suppress
+from pathlib import Path
 
 import numpy as np
 import pyarrow as pa
@@ -25,7 +27,9 @@ def find_marked_files(directory, numbers, first_row=0):
     patterns = [row.tobytes() for number in numbers for row in make_marked_rows(number)[first_row:4]]
     patterns += [f"person-{number}-".encode() for number in numbers]
     try:
-        files = ((path, path.read_bytes()) for path in directory.rglob("*") if path.is_file())
+        # A checkpoint moves rows from jobs.sqlite-wal to jobs.sqlite, so the descending order cannot miss them.
+        paths = sorted(directory.rglob("*"), reverse=True)
+        files = ((path, path.read_bytes()) for path in paths if stat.S_ISREG(path.lstat().st_mode))
         return [path for path, contents in files if any(pattern in contents for pattern in patterns)]
     except FileNotFoundError:  # A node is erasing or renaming files.
         return find_marked_files(directory, numbers, first_row)
@@ -127,6 +131,28 @@ class History:
             pass
 
 
+@pytest.mark.parametrize("target_name", ["jobs.sqlite", "renamed"], ids=["checkpoint", "rename"])
+def test_search_finds_rows_that_move_after_its_first_read(tmp_path, monkeypatch, target_name):
+    def read_and_move(path):
+        contents = read_bytes(path)
+        if path.name == first_name and source_path.exists():
+            source_path.replace(tmp_path / target_name)
+            if target_name == "jobs.sqlite":
+                source_path.touch()
+                monkeypatch.undo()
+        return contents
+
+    first_name = "jobs.sqlite" if target_name == "jobs.sqlite" else "z"
+    (tmp_path / first_name).touch()
+    (source_path := tmp_path / "jobs.sqlite-wal").write_bytes(b"person-0-")
+    read_bytes = Path.read_bytes
+    monkeypatch.setattr(Path, "read_bytes", read_and_move)
+    monkeypatch.setattr(
+        Path, "rglob", lambda path, _: sorted(path.iterdir(), key=lambda other: other.name != first_name)
+    )
+    assert find_marked_files(tmp_path, [0])
+
+
 @pytest.mark.parametrize("seed", range(2))
 def test_no_file_keeps_erased_rows_or_ids(fleet, seed):
     history = History(fleet, seed)
@@ -148,5 +174,5 @@ def test_no_file_keeps_erased_rows_or_ids(fleet, seed):
     assert find_marked_files(fleet.directory, history.erased) == []
     # The search can find rows in each kind of file.
     found_paths = " ".join(map(str, find_marked_files(fleet.directory, range(len(history.sites)))))
-    assert all(name in found_paths for name in ("/slices/", "/labels/", "/data-", "/jobs.sqlite"))
+    assert [name for name in ("/slices/", "/labels/", "/data-", "/jobs.sqlite") if name not in found_paths] == []
     history.delete_dataset()
