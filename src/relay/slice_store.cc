@@ -283,7 +283,7 @@ class SliceStore::Sink final : public SliceSink {
 
  private:
   void create_temporary_file() {
-    const std::scoped_lock lock(state_->mutex);
+    std::unique_lock lock(state_->mutex);
     name_.use_number = ++state_->last_use_number;
     const std::filesystem::path path = state_->directory / name_.format_temporary_name();
     state_->restore_directory();
@@ -291,9 +291,12 @@ class SliceStore::Sink final : public SliceSink {
     file_ = state_->file_system->create_file(path);
     if (state_->is_retained(name_)) {
       state_->unfinished_files[path.filename()] = name_;
-    } else {
-      state_->file_system->remove_file(path);
+      return;
     }
+    state_->file_system->remove_file(path);
+    lock.unlock();
+    // The rows may be purged already, and a power loss could otherwise restore the file's name along with them.
+    state_->file_system->sync_directory(state_->directory);
   }
 
   void remove_temporary_file() {

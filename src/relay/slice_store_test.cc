@@ -140,6 +140,17 @@ TEST_F(SliceStoreTest, ExcludedJobCannotWriteBackAfterARestartOrALateRetention) 
   EXPECT_THAT(list_contents(), ElementsAre("rows"));
 }
 
+TEST_F(SliceStoreTest, PowerLossRestoresNoRowsThatAnExcludedJobWroteAfterTheRetention) {
+  store.apply_retention(make_retention(20, {}));
+  EXPECT_EQ(write_file(store, first, "a", "purged")->get_bytes(), "purged");
+  const MemoryFileSystem written_disk = disk;
+  for (std::uint64_t seed = 0; seed < 64; ++seed) {
+    disk = written_disk;
+    disk.simulate_crash(0.5, seed);
+    EXPECT_THAT(list_contents(), IsEmpty()) << "seed=" << seed;
+  }
+}
+
 TEST_F(SliceStoreTest, FailedRetentionThrowsAndItsRepetitionErases) {
   write_file(store, first, "key", "rows");
   disk.set_fault_hook([](FileOperation, const auto&) { throw Error(ErrorCode::kUnavailable, "read-only"); });

@@ -23,6 +23,8 @@ struct Schedule {
 constexpr Schedule kNightSchedule{.night_count = 3, .window_day_count = 3, .purge_night = 2};
 // Two nights add a sixth of the window, which a plan outlasts. The last purged job is deleted on the last night.
 constexpr Schedule kChainSchedule{.night_count = 7, .window_day_count = 12, .purge_night = 3, .is_chain = true};
+// A new day is small enough for the search from scratch to begin without it.
+constexpr Schedule kLongChainSchedule{.night_count = 7, .window_day_count = 20, .purge_night = 3, .is_chain = true};
 constexpr int kChainRerunNight = 2;
 constexpr std::uint64_t kMaxSwitchCount = 6'000'000;
 constexpr Milliseconds kPollInterval{500};
@@ -368,8 +370,8 @@ SimulationReport run_schedule(const Schedule& schedule, std::uint64_t seed, bool
   set_thread_count(1);
   spdlog::set_level(spdlog::level::off);
   const Workload workload = make_workload(static_cast<std::uint32_t>(seed % kNightWorkloadCount));
-  static std::map<std::pair<bool, std::uint32_t>, Reference> references;
-  const auto [entry, is_new] = references.try_emplace({schedule.is_chain, workload.index});
+  static std::map<std::pair<int, std::uint32_t>, Reference> references;
+  const auto [entry, is_new] = references.try_emplace({schedule.window_day_count, workload.index});
   if (is_new) {
     NightRun run(workload.index, schedule, workload, nullptr, false);
     run.run_nights();
@@ -388,7 +390,7 @@ SimulationReport run_night_simulation(std::uint64_t seed, bool prints_trace) {
 }
 
 SimulationReport run_chain_simulation(std::uint64_t seed, bool prints_trace) {
-  return run_schedule(kChainSchedule, seed, prints_trace);
+  return run_schedule(seed % 3 == 2 ? kLongChainSchedule : kChainSchedule, seed, prints_trace);
 }
 
 }  // namespace coreset
