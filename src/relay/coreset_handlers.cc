@@ -4,6 +4,7 @@
 #include "algorithm/coreset/anchor_weights.h"
 #include "relay/provisional_coreset.h"
 #include "relay/region_coreset.h"
+#include "relay/sample_handlers.h"
 #include "relay/sent_parts.h"
 #include "relay/step_handlers.h"
 #include "relay/stored_entries.h"
@@ -13,26 +14,50 @@ namespace coreset {
 struct CoresetState {
   const proto::RelayLogEntry* plan_entry = nullptr;
   std::shared_ptr<RegionCoreset> coreset;
+  std::shared_ptr<RegionCoreset> inherited_coreset;
 };
 
 namespace {
 
+// The request that collects the reservoir sets the coreset, and then holds the reservoir's lock for its forecast.
+std::shared_ptr<RegionCoreset> get_inherited_coreset(StepContext& context) {
+  const auto find_coreset = [&] { return context.states.coreset.lock()->inherited_coreset; };
+  std::ignore = context.get_entry(proto::RelayLogEntry::kInheritedHeader);
+  if (!find_coreset()) std::ignore = collect_sample(context);
+  std::shared_ptr<RegionCoreset> coreset = find_coreset();
+  check_argument(coreset != nullptr, "cannot select an inherited coreset: the reservoir has row_count=0");
+  return coreset;
+}
+
+std::string encode_totals(const CoresetSelection& selection) {
+  proto::CoresetTotals totals;
+  *totals.mutable_outcome() = selection.outcome;
+  *totals.mutable_anchor_weights() = encode_anchor_weights(selection.anchor_weights);
+  return totals.SerializeAsString();
+}
+
 std::shared_ptr<RegionCoreset> select_coreset(StepContext& context) {
   if (context.request.has_provisional()) return select_provisional_coreset(context);
   const proto::RelayLogEntry* entry = context.find_entry(proto::RelayLogEntry::kCoresetPlan);
-  if (entry == nullptr) entry = &context.get_entry(proto::RelayLogEntry::kInheritedHeader);
+  if (entry == nullptr) return get_inherited_coreset(context);
   const AnchoredReservoir& anchored = get_anchored_reservoir(context);
   const auto state = context.states.coreset.lock();
   if (state->plan_entry != entry) {
-    state->coreset = entry->has_coreset_plan()
-                         ? std::make_shared<RegionCoreset>(context.get_sites(), anchored, entry->coreset_plan())
-                         : std::make_shared<RegionCoreset>(context.get_sites(), anchored, entry->inherited_header());
+    state->coreset = std::make_shared<RegionCoreset>(context.get_sites(), anchored, entry->coreset_plan());
     state->plan_entry = entry;
   }
   return state->coreset;
 }
 
 }  // namespace
+
+void set_inherited_coreset(StepContext& context, const RegionSample& sample, CoresetSelection selection) {
+  auto coreset = std::make_shared<RegionCoreset>(
+      context.get_sites(), sample, context.get_entry(proto::RelayLogEntry::kInheritedHeader).inherited_header(),
+      std::move(selection));
+  context.states.coreset.lock()->inherited_coreset = std::move(coreset);
+  context.prefetch_queue.open_queue();
+}
 
 std::string handle_anchor_points(StepContext& context) {
   return select_coreset(context)->get_sample().inputs.anchors.value().SerializeAsString();
@@ -50,11 +75,10 @@ std::string handle_header(StepContext& context) {
 }
 
 std::string handle_coreset_totals(StepContext& context) {
-  const std::shared_ptr<RegionCoreset> coreset = select_coreset(context);
-  proto::CoresetTotals totals;
-  *totals.mutable_outcome() = coreset->get_selection().outcome;
-  *totals.mutable_anchor_weights() = encode_anchor_weights(coreset->get_selection().anchor_weights);
-  return totals.SerializeAsString();
+  if (context.find_entry(proto::RelayLogEntry::kCoresetPlan) != nullptr)
+    return encode_totals(select_coreset(context)->get_selection());
+  const proto::RegionHeader& header = context.get_entry(proto::RelayLogEntry::kInheritedHeader).inherited_header();
+  return encode_totals(get_anchored_reservoir(context).selector.select_rows(header, /*should_list_rows=*/false));
 }
 
 std::string handle_parts(StepContext& context) {

@@ -20,14 +20,15 @@ std::vector<RowOrigin> list_origins(std::span<const SelectedRow> rows, const Res
 
 }  // namespace
 
-QuantizedRowFetch::QuantizedRowFetch(const RegionSites& sites, const AnchoredReservoir& anchored,
+QuantizedRowFetch::QuantizedRowFetch(const RegionSites& sites, const RegionSample& sample, const Reservoir& reservoir,
                                      const RowQuantizer& quantizer, std::vector<SelectedRow> rows)
     : sites_(sites),
-      anchored_(anchored),
+      sample_(sample),
+      reservoir_(reservoir),
       quantizer_(quantizer),
       rows_(std::move(rows)),
       page_row_count_(std::min(sites.get_plan().part_row_count, kPageValueCount / sites.get_plan().dimension + 1)),
-      streams_(plan_row_streams(list_origins(rows_, anchored.reservoir), page_row_count_)),
+      streams_(plan_row_streams(list_origins(rows_, reservoir), page_row_count_)),
       stream_pages_(streams_.size()),
       positions_(rows_.size()) {}
 
@@ -44,10 +45,10 @@ proto::SiteRequest QuantizedRowFetch::make_request(std::span<const std::size_t> 
   std::vector<std::uint32_t> sample_indexes;
   RowOrigin origin{};
   for (const std::size_t index : selected_indexes) {
-    origin = anchored_.reservoir.origins[rows_[index].reservoir_index];
+    origin = reservoir_.origins[rows_[index].reservoir_index];
     sample_indexes.push_back(origin.sample_index);
   }
-  *quantize.mutable_rows() = anchored_.sample.directory.name_rows(origin.site_index, sample_indexes);
+  *quantize.mutable_rows() = sample_.directory.name_rows(origin.site_index, sample_indexes);
   quantize.set_precisions(view_bytes(list_precisions(selected_indexes)));
   return request;
 }
@@ -55,7 +56,7 @@ proto::SiteRequest QuantizedRowFetch::make_request(std::span<const std::size_t> 
 void QuantizedRowFetch::quantize_known_rows(std::span<const std::size_t> selected_indexes, Page& page) const {
   Matrix rows(selected_indexes.size(), quantizer_.get_dimension());
   for (std::size_t row = 0; const std::size_t index : selected_indexes) {
-    anchored_.reservoir.points.copy_row(rows_[index].reservoir_index, rows.get_row(row++));
+    reservoir_.points.copy_row(rows_[index].reservoir_index, rows.get_row(row++));
   }
   page.rows.append_rows(quantizer_.quantize_rows(rows, list_precisions(selected_indexes)));
   page.selected_indexes.append_range(selected_indexes);
@@ -70,7 +71,7 @@ std::vector<std::size_t> QuantizedRowFetch::fetch_low_bits(SiteAccess& access, s
   const std::string reply = sites_.call_site(access, "coreset", site, std::move(request),
                                              get_low_bits_size(quantizer_.get_dimension(), bit_counts));
   std::vector<const float*> estimates(selected_indexes.size());
-  const RowView points = anchored_.reservoir.points;
+  const RowView points = reservoir_.points;
   Matrix buffer = points.make_buffer(estimates.size());
   for (std::size_t row = 0; row < estimates.size(); ++row)
     estimates[row] = points.read_row(rows_[selected_indexes[row]].reservoir_index, buffer, row).data();
@@ -103,10 +104,10 @@ void QuantizedRowFetch::fetch_page(SiteAccess& access, std::size_t stream_index)
   const auto indexes = std::span(rows).subspan(first_row, std::min(rows.size() - first_row, page_row_count_));
   // The rows are scattered, and the cache misses of a short loop overlap.
   for (const std::size_t index : indexes) {
-    __builtin_prefetch(&anchored_.reservoir.noise_costs[rows_[index].reservoir_index]);
-    __builtin_prefetch(&anchored_.reservoir.origins[rows_[index].reservoir_index]);
+    __builtin_prefetch(&reservoir_.noise_costs[rows_[index].reservoir_index]);
+    __builtin_prefetch(&reservoir_.origins[rows_[index].reservoir_index]);
   }
-  anchored_.reservoir.points.request_rows(
+  reservoir_.points.request_rows(
       indexes | std::views::transform([&](std::size_t index) { return rows_[index].reservoir_index; }));
   std::vector<std::size_t> known_indexes;
   std::vector<std::size_t> estimated_indexes;
@@ -114,7 +115,7 @@ void QuantizedRowFetch::fetch_page(SiteAccess& access, std::size_t stream_index)
   std::vector<std::uint8_t> bit_counts;
   for (const std::size_t index : indexes) {
     const SelectedRow& row = rows_[index];
-    const float noise_cost = anchored_.reservoir.noise_costs[row.reservoir_index];
+    const float noise_cost = reservoir_.noise_costs[row.reservoir_index];
     if (noise_cost == 0) {
       known_indexes.push_back(index);
     } else if (const auto bit_count = choose_low_bit_count(quantizer_, row.precision, noise_cost)) {

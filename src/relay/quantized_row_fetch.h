@@ -13,9 +13,9 @@ namespace coreset {
 // the same in every job. Const methods are thread-safe.
 class QuantizedRowFetch {
  public:
-  // The references must outlive the object.
-  QuantizedRowFetch(const RegionSites& sites, const AnchoredReservoir& anchored, const RowQuantizer& quantizer,
-                    std::vector<SelectedRow> rows);
+  // `reservoir` is that of `sample`, or its first slices. The references must outlive the object.
+  QuantizedRowFetch(const RegionSites& sites, const RegionSample& sample, const Reservoir& reservoir,
+                    const RowQuantizer& quantizer, std::vector<SelectedRow> rows);
 
   // If this throws BlockedRequest, it keeps what it has received, and continues when it is called again.
   void fetch_rows(SiteAccess& access);
@@ -47,7 +47,8 @@ class QuantizedRowFetch {
   void fetch_page(SiteAccess& access, std::size_t stream_index);
 
   const RegionSites& sites_;
-  const AnchoredReservoir& anchored_;
+  const RegionSample& sample_;
+  const Reservoir& reservoir_;
   const RowQuantizer& quantizer_;
   std::vector<SelectedRow> rows_;
   std::size_t page_row_count_;

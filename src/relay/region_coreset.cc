@@ -20,16 +20,23 @@ std::vector<std::size_t> choose_training_rows(std::size_t row_count) {
 RegionCoreset::RegionCoreset(const RegionSites& sites, const AnchoredReservoir& anchored,
                              const proto::CoresetPlan& plan)
     : sites_(sites),
-      anchored_(anchored),
+      sample_(anchored.sample),
+      reservoir_(anchored.reservoir),
       plan_(anchored.selector.freeze_plan(plan)),
+      selection_(anchored.selector.select_rows(plan_, quantizer_)),
       training_indexes_(choose_training_rows(selection_.rows.size())) {}
 
-RegionCoreset::RegionCoreset(const RegionSites& sites, const AnchoredReservoir& anchored,
-                             const proto::RegionHeader& inherited_header)
-    : sites_(sites), anchored_(anchored), inherited_header_(&inherited_header), plan_(inherited_header.plan()) {}
+RegionCoreset::RegionCoreset(const RegionSites& sites, const RegionSample& sample,
+                             const proto::RegionHeader& inherited_header, CoresetSelection selection)
+    : sites_(sites),
+      sample_(sample),
+      reservoir_(sample.reservoir),
+      inherited_header_(&inherited_header),
+      plan_(inherited_header.plan()),
+      selection_(std::move(selection)) {}
 
 ClusterRows RegionCoreset::group_parts() const {
-  const std::vector<std::size_t>& slice_offsets = anchored_.reservoir.slice_offsets;
+  const std::vector<std::size_t>& slice_offsets = reservoir_.slice_offsets;
   const std::size_t slice_part_count = get_part_count(plan_.layout());
   std::vector<std::uint32_t> part_numbers;
   part_numbers.reserve(selection_.rows.size());
@@ -45,17 +52,16 @@ QuantizedRowFetch RegionCoreset::prepare_fetch(std::span<const std::size_t> sele
   std::vector<SelectedRow> rows;
   rows.reserve(selected_indexes.size());
   for (const std::size_t index : selected_indexes) rows.push_back(selection_.rows[index]);
-  return {sites_, anchored_, quantizer_, std::move(rows)};
+  return {sites_, sample_, reservoir_, quantizer_, std::move(rows)};
 }
 
 RowAttributes RegionCoreset::list_attributes(std::span<const std::size_t> selected_indexes) const {
   RowAttributes attributes;
   for (const std::size_t index : selected_indexes) {
     const SelectedRow& row = selection_.rows[index];
-    attributes.labels.push_back(anchored_.reservoir.anchor_labels[row.reservoir_index]);
+    attributes.labels.push_back(reservoir_.anchor_labels[row.reservoir_index]);
     attributes.weights.push_back(row.weight);
-    attributes.strata.push_back(
-        get_stratum(anchored_.reservoir, row.reservoir_index, row.is_priority, row.is_subsampled));
+    attributes.strata.push_back(get_stratum(reservoir_, row.reservoir_index, row.is_priority, row.is_subsampled));
   }
   return attributes;
 }
@@ -72,8 +78,8 @@ proto::RegionHeader RegionCoreset::make_header() const {
   header.set_dimension(quantizer_.get_dimension());
   header.set_quantizer_seed(quantizer_.get_seed());
   *header.mutable_plan() = plan_;
-  *header.mutable_anchors() = anchored_.sample.inputs.anchors.value();
-  *header.mutable_initial_centers() = anchored_.sample.inputs.predictions;
+  *header.mutable_anchors() = sample_.inputs.anchors.value();
+  *header.mutable_initial_centers() = sample_.inputs.predictions;
   return header;
 }
 
@@ -82,7 +88,7 @@ std::string RegionCoreset::train_model() const {
   for (std::size_t row = 0; row < references.size(); ++row) references[row] = training_rows_.get_row(row);
   QuantizedRows sample;
   sample.append_scattered_rows(references);
-  return train_row_model(quantizer_, sample, list_attributes(training_indexes_).labels, anchored_.sample.anchors,
+  return train_row_model(quantizer_, sample, list_attributes(training_indexes_).labels, sample_.anchors,
                          selection_.rows.size());
 }
 

@@ -19,12 +19,13 @@ namespace coreset {
 // an open request has fetched. A method that throws BlockedRequest continues when it is called again. Thread-safe.
 class RegionCoreset {
  public:
-  // Both select the rows. The references must outlive the object.
+  // Selects the rows. The references must outlive the object.
   RegionCoreset(const RegionSites& sites, const AnchoredReservoir& anchored, const proto::CoresetPlan& plan);
-  RegionCoreset(const RegionSites& sites, const AnchoredReservoir& anchored,
-                const proto::RegionHeader& inherited_header);
+  // The outcome and the anchor weights of `selection` may lack the cell factors, on which no part depends.
+  RegionCoreset(const RegionSites& sites, const RegionSample& sample, const proto::RegionHeader& inherited_header,
+                CoresetSelection selection);
 
-  [[nodiscard]] const RegionSample& get_sample() const { return anchored_.sample; }
+  [[nodiscard]] const RegionSample& get_sample() const { return sample_; }
   [[nodiscard]] const CoresetSelection& get_selection() const { return selection_; }
 
   // Trains the row model on first use, unless the header is inherited.
@@ -48,12 +49,13 @@ class RegionCoreset {
   [[nodiscard]] std::string train_model() const;
 
   const RegionSites& sites_;
-  const AnchoredReservoir& anchored_;
+  const RegionSample& sample_;
+  const Reservoir& reservoir_;  // Other requests may be rescaling its weights.
   const proto::RegionHeader* inherited_header_ = nullptr;
   proto::CoresetPlan plan_;
   RowQuantizer quantizer_{sites_.get_plan().dimension, sites_.get_setup().job().seed()};
-  CoresetSelection selection_ = anchored_.selector.select_rows(plan_, quantizer_);
-  std::size_t part_count_ = (anchored_.reservoir.slice_offsets.size() - 1) * get_part_count(plan_.layout());
+  CoresetSelection selection_;
+  std::size_t part_count_ = (reservoir_.slice_offsets.size() - 1) * get_part_count(plan_.layout());
   ClusterRows part_indexes_ = group_parts();
   std::vector<std::size_t> training_indexes_;  // Ascending.
 
@@ -62,5 +64,8 @@ class RegionCoreset {
   Guarded<std::optional<PartCodec>> codec_;
   Guarded<std::map<std::vector<std::uint32_t>, std::shared_ptr<Guarded<QuantizedRowFetch>>>> open_fetches_;
 };
+
+// Makes `selection` the coreset of the log's inherited header, and lets the session's prefetch calls run.
+void set_inherited_coreset(StepContext& context, const RegionSample& sample, CoresetSelection selection);
 
 }  // namespace coreset

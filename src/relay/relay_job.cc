@@ -1,5 +1,6 @@
 #include "relay/relay_job.h"
 
+#include <boost/scope/scope_exit.hpp>
 #include <ranges>
 
 #include "base/message.h"
@@ -80,6 +81,9 @@ std::shared_ptr<JobStates> RelayJob::open_states(std::uint64_t epoch, std::size_
 
 std::string RelayJob::compute_payload(const proto::RelayCall& call, const proto::RelayRequest& request) {
   const RequestLog request_log(call.job_id(), request);
+  const boost::scope::scope_exit refuse_prefetches([&] {
+    if (request.has_sampling()) prefetch_queue_.close_unopened_queue();
+  });
   for (const proto::SiteHolders& holders : call.prepare().late_holders()) client_.add_holders(holders);
   const std::size_t log_size = get_prefix_size(call.prepare().request().log());
   std::size_t setup_index = 0;
@@ -96,7 +100,8 @@ std::string RelayJob::compute_payload(const proto::RelayCall& call, const proto:
                       .client = client_,
                       .runtime = runtime_,
                       .states = *states,
-                      .shared_states = shared_states_};
+                      .shared_states = shared_states_,
+                      .prefetch_queue = prefetch_queue_};
   for (const auto log = log_.lock(); const ParsedEntry& entry : log->entries | std::views::take(log_size)) {
     if (entry.sites) context.log.clear();
     context.log.push_back(&entry.message);
@@ -133,16 +138,12 @@ void RelayJob::prepare_payload(const proto::RelayCall& call, proto::RelayReply& 
     reply.mutable_missing_transfer();
     return;
   }
-  try {
-    const auto payload = transfers_.prepare_payload(call.transfer_id(), [&] {
-      return compute_payload(call, upload ? parse_message<proto::RelayRequest>(upload->bytes) : prepare.request());
-    });
-    reply.set_payload_size_bytes(payload->bytes.size());
-    reply.set_payload_checksum(payload->checksum);
-    send_range(call, payload->bytes, 0, prepare.max_range_bytes(), reply);
-  } catch (const BlockedRequest& blocked) {
-    *reply.mutable_blocked_status() = blocked.blocked_status;
-  }
+  const auto payload = transfers_.prepare_payload(call.transfer_id(), [&] {
+    return compute_payload(call, upload ? parse_message<proto::RelayRequest>(upload->bytes) : prepare.request());
+  });
+  reply.set_payload_size_bytes(payload->bytes.size());
+  reply.set_payload_checksum(payload->checksum);
+  send_range(call, payload->bytes, 0, prepare.max_range_bytes(), reply);
 }
 
 proto::RelayReply RelayJob::handle_call(const proto::RelayCall& call) {
@@ -159,7 +160,15 @@ proto::RelayReply RelayJob::handle_call(const proto::RelayCall& call) {
       reply.set_former_raise_count(bound->raise_count);
     }
   } else if (call.has_prepare()) {
-    prepare_payload(call, reply);
+    try {
+      if (const std::uint64_t rank = call.prepare().prefetch_rank(); rank == 0) {
+        prepare_payload(call, reply);
+      } else if (!prefetch_queue_.run_call(rank, [&] { prepare_payload(call, reply); })) {
+        reply.mutable_missing_transfer();
+      }
+    } catch (const BlockedRequest& blocked) {
+      *reply.mutable_blocked_status() = blocked.blocked_status;
+    }
     client_.report_traffic(call.prepare().known_site_bytes(), reply);
     reply.set_handler_ms(static_cast<std::uint32_t>((runtime_.get_monotonic_time() - start_time).count()));
   } else if (call.has_write()) {

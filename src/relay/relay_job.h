@@ -10,6 +10,7 @@
 #include "base/guarded.h"
 #include "base/task_context.h"
 #include "proto/relay_call.pb.h"
+#include "relay/prefetch_queue.h"
 #include "relay/step_context.h"
 #include "relay/transfer_table.h"
 #include "rpc/job_log.h"
@@ -30,7 +31,10 @@ class RelayJob {
   [[nodiscard]] bool is_restarted_by(const proto::RelayCall& call) const;
 
   // Fails the session's site calls and parallel loops with kCancelled.
-  void cancel_calls() { client_.cancel_calls(); }
+  void cancel_calls() {
+    client_.cancel_calls();
+    prefetch_queue_.close_queue();
+  }
 
  private:
   struct ParsedEntry {
@@ -78,6 +82,7 @@ class RelayJob {
   SiteClient client_;
   Guarded<Calls> calls_;
   TransferTable transfers_;
+  PrefetchQueue prefetch_queue_{runtime_};
   Guarded<Log> log_;
   Guarded<CurrentStates> states_;
 };

@@ -10,6 +10,7 @@
 #include "base/error.h"
 #include "base/hash.h"
 #include "base/message.h"
+#include "relay/region_coreset.h"
 #include "relay/step_handlers.h"
 #include "rpc/wire_format.h"
 
@@ -192,8 +193,12 @@ struct SampleState {
     if (summary.outcome() != proto::ReservoirSummary::COLLECTED) return summary;
     RegionSample& collected = collector->get_sample();
     if (anchor_file) anchor_file->store_anchors(collected.inputs);
-    if (const auto* entry = context.find_entry(proto::RelayLogEntry::kInheritedHeader))
-      summary.set_forecast(forecast_plan(collected, entry->inherited_header()).SerializeAsString());
+    if (const auto* entry = context.find_entry(proto::RelayLogEntry::kInheritedHeader)) {
+      const auto keep_selection = [&](CoresetSelection selection) {
+        set_inherited_coreset(context, collected, std::move(selection));
+      };
+      summary.set_forecast(forecast_plan(collected, entry->inherited_header(), keep_selection).SerializeAsString());
+    }
     sample = &collected;
     return summary;
   }

@@ -9,6 +9,7 @@
 #include "base/guarded.h"
 #include "base/runtime.h"
 #include "proto/protocol.pb.h"
+#include "relay/prefetch_queue.h"
 #include "relay/region_sites.h"
 #include "relay/site_client.h"
 #include "relay/slice_store.h"
@@ -82,6 +83,7 @@ struct StepContext {
   Runtime& runtime;
   JobStates& states;
   SharedStates& shared_states;
+  PrefetchQueue& prefetch_queue;
 };
 
 }  // namespace coreset

@@ -187,7 +187,8 @@ proto::AnchorSummary CoresetSelector::summarize_rates() const {
   return summary;
 }
 
-CoresetSelection CoresetSelector::select_rows(const proto::CoresetPlan& plan, const RowQuantizer& quantizer) const {
+CoresetSelection CoresetSelector::select_rows(const proto::CoresetPlan& plan, const RowQuantizer& quantizer,
+                                              bool should_list_rows) const {
   const FrozenStatistics statistics(plan, mean_costs_.size());
   // Of one anchor's ordinary rows, before its factor, or of all priority rows.
   struct RowSums {
@@ -198,6 +199,7 @@ CoresetSelection CoresetSelector::select_rows(const proto::CoresetPlan& plan, co
   };
   struct Chunk {
     Buffer<SelectedRow> rows;
+    std::size_t row_count = 0;
     std::vector<RowSums> sums;  // The last is that of the priority rows.
     double expected_variance = 0;
     double weighted_sample_cost = 0;
@@ -231,7 +233,9 @@ CoresetSelection CoresetSelector::select_rows(const proto::CoresetPlan& plan, co
       if (reservoir_.relative_keys[row] > rounded_probability) continue;
       const RowPrecision precision =
           quantizer.choose_precision(dither_seed, plan.row_noise_cost() / (base_weight / probability));
-      chunk.rows.push_back({static_cast<std::uint32_t>(row), precision, weight, is_priority, probability < 1});
+      ++chunk.row_count;
+      if (should_list_rows)
+        chunk.rows.push_back({static_cast<std::uint32_t>(row), precision, weight, is_priority, probability < 1});
 
       const double counted_weight = is_priority ? reservoir_.weights[row] : weight;
       const double term = counted_weight * get_sensitivity(row);
@@ -250,10 +254,10 @@ CoresetSelection CoresetSelector::select_rows(const proto::CoresetPlan& plan, co
       chunks, 0UZ, [](std::size_t row_count, const Chunk& chunk) { return row_count + chunk.rows.size(); }));
   for (const Chunk& chunk : chunks) {
     selection.rows.append_range(chunk.rows);
+    outcome.set_row_count(outcome.row_count() + chunk.row_count);
     outcome.set_expected_variance(outcome.expected_variance() + chunk.expected_variance);
     outcome.set_weighted_sample_cost(outcome.weighted_sample_cost() + chunk.weighted_sample_cost);
   }
-  outcome.set_row_count(selection.rows.size());
   outcome.set_anchor_cost(cost_);
   for (std::size_t anchor = 0; anchor <= anchor_count; ++anchor) {
     const auto sum_chunks = [&](double RowSums::* value) {
@@ -285,8 +289,8 @@ std::vector<double> CoresetSelector::sum_subsampled_weights(const proto::Coreset
   return weights;
 }
 
-proto::CoresetOutcome CoresetSelector::forecast_outcome(const proto::RegionHeader& header) const {
-  return select_rows(header.plan(), RowQuantizer(header.dimension(), header.quantizer_seed())).outcome;
+CoresetSelection CoresetSelector::select_rows(const proto::RegionHeader& header, bool should_list_rows) const {
+  return select_rows(header.plan(), RowQuantizer(header.dimension(), header.quantizer_seed()), should_list_rows);
 }
 
 }  // namespace coreset

@@ -53,11 +53,12 @@ class CoresetSelector {
 
   // `plan` is from freeze_plan, of any reservoir with these anchors. Each selected row is a function of the plan and
   // its own reservoir row. With the totals' factors, the weights of each anchor's ordinary rows sum to those of the
-  // reservoir.
-  [[nodiscard]] CoresetSelection select_rows(const proto::CoresetPlan& plan, const RowQuantizer& quantizer) const;
+  // reservoir. The rows do not depend on the cell factors. Without `should_list_rows`, they are only counted.
+  [[nodiscard]] CoresetSelection select_rows(const proto::CoresetPlan& plan, const RowQuantizer& quantizer,
+                                             bool should_list_rows = true) const;
 
-  // Returns the outcome of select_rows for the plan of `header`.
-  [[nodiscard]] proto::CoresetOutcome forecast_outcome(const proto::RegionHeader& header) const;
+  // Likewise for the plan of `header`.
+  [[nodiscard]] CoresetSelection select_rows(const proto::RegionHeader& header, bool should_list_rows) const;
 
   // Returns each cell's weight of the rows that are certain to be in the reservoir, but not to be selected by `plan`.
   [[nodiscard]] std::vector<double> sum_subsampled_weights(const proto::CoresetPlan& plan,

@@ -138,8 +138,9 @@ TEST_F(CoresetSelectionTest, PlanIsRenewedIfItsCoresetGrowsOrIsTooSmallForTheRow
     for (std::size_t row = 0; row < costs.size(); ++row)
       reservoir.anchor_costs[row] = costs[row] * get_cost_factor(row);
     proto::PlanForecast forecast;
-    *forecast.mutable_outcome() =
-        CoresetSelector(reservoir, reservoir.weights, anchors.get_row_count()).forecast_outcome(header);
+    *forecast.mutable_outcome() = CoresetSelector(reservoir, reservoir.weights, anchors.get_row_count())
+                                      .select_rows(header, /*should_list_rows=*/false)
+                                      .outcome;
     forecast.set_explained_share(explained_share);
     try {
       check_coreset_forecast(plan, {&coreset_plan, 1}, {&forecast, 1});

@@ -100,7 +100,8 @@ void check_estimated_error(double estimated_error, double epsilon, std::string_v
 
 }  // namespace
 
-proto::PlanForecast forecast_plan(const RegionSample& sample, const proto::RegionHeader& header) {
+proto::PlanForecast forecast_plan(const RegionSample& sample, const proto::RegionHeader& header,
+                                  const std::function<void(CoresetSelection)>& on_selection) {
   const Reservoir& reservoir = sample.reservoir;
   proto::PlanForecast forecast;
   if (reservoir.weights.empty()) return forecast;
@@ -111,7 +112,9 @@ proto::PlanForecast forecast_plan(const RegionSample& sample, const proto::Regio
       {[&] { explained_share = estimate_explained_share(reservoir, sample.anchors, sample.inputs.setup); },
        [&] {
          const CoresetSelector selector(reservoir, reservoir.weights, sample.anchors.get_row_count());
-         *forecast.mutable_outcome() = selector.forecast_outcome(header);
+         CoresetSelection selection = selector.select_rows(header, /*should_list_rows=*/true);
+         *forecast.mutable_outcome() = selection.outcome;
+         if (on_selection) on_selection(std::move(selection));
          forecast.set_subsampled_weights(
              compress_cell_totals(selector.sum_subsampled_weights(header.plan(), rates.get_cell_count())));
        },

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <functional>
 #include <set>
 #include <span>
 
@@ -15,10 +16,13 @@
 // StalePlan.
 namespace coreset {
 
+struct CoresetSelection;
 struct RegionSample;
 
-// Describes a relay's reservoir under the inherited `header`, before any cell factors.
-[[nodiscard]] proto::PlanForecast forecast_plan(const RegionSample& sample, const proto::RegionHeader& header);
+// Describes a relay's reservoir under the inherited `header`, before any cell factors. Passes the coreset's rows to
+// `on_selection`, if it is set and the reservoir has rows, on any thread and before the other work has ended.
+[[nodiscard]] proto::PlanForecast forecast_plan(const RegionSample& sample, const proto::RegionHeader& header,
+                                                const std::function<void(CoresetSelection)>& on_selection = nullptr);
 
 // Returns the regions' explained shares, averaged by cost.
 [[nodiscard]] double merge_explained_shares(std::span<const proto::PlanForecast> forecasts);

@@ -53,7 +53,11 @@ ReservoirCollector::ReservoirCollector(ReservoirInputs inputs, SliceCache& cache
     : sample_{.inputs = std::move(inputs)},
       job_(sample_.inputs.setup.job()),
       cache_(cache),
-      slices_(sample_.inputs.slices.slices_size()) {
+      slices_(sample_.inputs.slices.slices_size()) {}
+
+void ReservoirCollector::start_listing() {
+  if (listing_) return;
+  listed_indexes_.clear();
   if (sample_.inputs.anchors) open_stored_slices();
   std::vector<const proto::Slice*> missing;
   for (std::size_t index = 0; index < slices_.size(); ++index) {
@@ -76,10 +80,12 @@ void ReservoirCollector::open_stored_slices() {
   sample_.anchors =
       decode_anchors(inputs.anchors.value(), job_.dimension(), decode_anchors(inputs.predictions, job_.dimension()));
   const std::string plan_digest = compute_plan_digest(inputs);
+  sample_.slice_keys.clear();
   for (const proto::Slice& slice : inputs.slices.slices())
     sample_.slice_keys.push_back(make_slice_key(plan_digest, slice));
   run_parallel(slices_.size(),
                [&](std::size_t index) { load_slice(index, cache_.open_slice(sample_.slice_keys[index])); });
+  stored_failure_count_ = 0;
   for (const SliceState& slice : slices_) stored_failure_count_ += slice.totals.undecoded_row_count();
 }
 
@@ -121,7 +127,12 @@ bool ReservoirCollector::plan_anchors(SiteChannel& sites) {
 
 void ReservoirCollector::count_samples(SiteChannel& sites) {
   if (listed_slices_) return;
-  sample_size_ = listing_.value().fetch_totals(sites);
+  start_listing();
+  sites.run_together([&] { sample_size_ = listing_.value().fetch_totals(sites); },
+                     [&] {
+                       if (!anchor_tables_ && !listed_indexes_.empty() && sample_.anchors.get_row_count() > 0)
+                         anchor_tables_ = std::make_unique<AnchorTables>(job_, sample_.inputs.log, sample_.anchors);
+                     });
   for (const SliceState& slice : slices_) sample_size_ += slice.totals.sample().sample_size();
 }
 
@@ -142,8 +153,8 @@ bool ReservoirCollector::fetch_slices(SiteChannel& sites, std::size_t slice_coun
       if (!slices_[index].encoded)
         throw Error(ErrorCode::kUnavailable, "cannot read back slice_index={}, which the relay has just stored", index);
     };
-    slice_fetch_.emplace(job_, sample_.inputs.log, sample_.directory, sample_.anchors, std::move(missing), cache_,
-                         load_new_slice);
+    slice_fetch_.emplace(job_, sample_.inputs.log, sample_.directory, sample_.anchors, std::move(anchor_tables_),
+                         std::move(missing), cache_, load_new_slice);
   }
   return slice_fetch_->fetch_slices(sites, max_failure_count - stored_failure_count_, slice_count);
 }
@@ -198,8 +209,10 @@ proto::ReservoirSummary ReservoirCollector::collect_reservoir(SiteChannel& sites
   if (!request.should_measure()) return build_reservoir(sites, request);
   proto::SamplingRequest measure;
   measure.set_measure(true);
-  const auto measurement =
-      parse_message<proto::RowMeasurement>(fetch_region_total(SamplingPlan(job_), measure, sites, measurements_));
+  std::string total;
+  sites.run_together([&] { total = fetch_region_total(SamplingPlan(job_), measure, sites, measurements_); },
+                     [&] { start_listing(); });
+  const auto measurement = parse_message<proto::RowMeasurement>(total);
   // The coordinator applies this limit to all regions together.
   const SamplingLog& log = sample_.inputs.log;
   const bool can_read =

@@ -70,6 +70,8 @@ class ReservoirCollector {
   void load_slice(std::size_t index, SliceCache::Contents contents);
   // Decodes the anchors, which complete the slices' keys.
   void open_stored_slices();
+  // Finds the slices that the cache lacks, unless it has done so.
+  void start_listing();
   void check_space() const;
   void list_rows(SiteChannel& sites);
   [[nodiscard]] bool plan_anchors(SiteChannel& sites);
@@ -93,6 +95,7 @@ class ReservoirCollector {
   std::optional<std::vector<ListedSlice>> listed_slices_;
   std::optional<PilotFetch> pilot_fetch_;
   std::uint64_t stored_failure_count_ = 0;
+  std::unique_ptr<const AnchorTables> anchor_tables_;  // Until slice_fetch_ takes them.
   std::optional<SliceFetch> slice_fetch_;
   std::optional<proto::ReservoirSummary> summary_;
 };

@@ -64,23 +64,27 @@ std::vector<std::size_t> list_row_counts(std::span<const MissingSlice> slices) {
 
 }  // namespace
 
+AnchorTables::AnchorTables(const proto::JobSetup& job, const SamplingLog& log, MatrixView anchors) {
+  run_parallel_tasks({[&] { index.emplace(anchors, SearchAccuracy::kCoarsest); },
+                      [&] { references.emplace(job, anchors, find_cell_anchors(job, log, anchors)); }});
+}
+
 SliceFetch::SliceFetch(const proto::JobSetup& job, const SamplingLog& log, const SampleDirectory& directory,
-                       MatrixView anchors, std::vector<MissingSlice> slices, SliceCache& cache, LoadSlice load_slice)
+                       MatrixView anchors, std::unique_ptr<const AnchorTables> tables, std::vector<MissingSlice> slices,
+                       SliceCache& cache, LoadSlice load_slice)
     : anchors_(anchors),
       slices_(std::move(slices)),
       cache_(cache),
       load_slice_(std::move(load_slice)),
-      row_fetch_(job, directory, *this, list_row_counts(slices_), /*keeps_records=*/false) {
+      row_fetch_(job, directory, *this, list_row_counts(slices_), /*keeps_records=*/false),
+      tables_(std::move(tables)) {
   if (std::ranges::all_of(list_row_counts(slices_), [](std::size_t row_count) { return row_count == 0; })) return;
-  run_parallel(2, [&](std::size_t task) {
-    if (task == 0) anchor_index_.emplace(anchors, SearchAccuracy::kCoarsest);
-    if (task == 1) references_.emplace(job, anchors, find_cell_anchors(job, log, anchors));
-  });
+  if (!tables_) tables_ = std::make_unique<AnchorTables>(job, log, anchors);
 }
 
 bool SliceFetch::fetch_slices(SiteChannel& sites, std::size_t max_failure_count, std::size_t end_index) {
   return row_fetch_.fetch_rows(
-      sites, references_ ? &*references_ : nullptr, max_failure_count,
+      sites, tables_ ? &tables_->references.value() : nullptr, max_failure_count,
       std::ranges::lower_bound(slices_, end_index, {}, &MissingSlice::index) - slices_.begin());
 }
 
@@ -98,8 +102,8 @@ void SliceFetch::append_rows(const BatchedRowFetch::Block& block, MatrixView poi
   });
   rows.noise_costs.assign_range(noise_costs);
   Buffer<std::uint32_t> hints = rows.cells;
-  for (std::uint32_t& hint : hints) hint = references_.value().indexes[hint];
-  rows.anchor_labels = find_labels(anchor_index_.value(), points, hints);
+  for (std::uint32_t& hint : hints) hint = tables_->references.value().indexes[hint];
+  rows.anchor_labels = find_labels(tables_->index.value(), points, hints);
   writer_.value().append_rows(rows);
   listed.totals.set_sketch_rounding_cost(listed.totals.sketch_rounding_cost() +
                                          estimate_sketch_rounding_cost(rows, points));

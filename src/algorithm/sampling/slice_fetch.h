@@ -22,15 +22,26 @@ struct MissingSlice {
   ListedSlice listed;
 };
 
+// What decoding and labeling rows needs to know about the anchors.
+struct AnchorTables {
+  // `anchors` is not empty. The arguments must outlive the object.
+  AnchorTables(const proto::JobSetup& job, const SamplingLog& log, MatrixView anchors);
+
+  std::optional<CellReferences> references;
+  std::optional<CenterIndex> index;
+};
+
 // Fetches the rows of slices, assigns them to anchors, and stores them. A slice's bytes do not depend on the other
 // slices. Not thread-safe.
 class SliceFetch : private BatchedRowFetch::Lists {
  public:
   using LoadSlice = std::function<void(std::size_t index, SliceCache::Contents contents)>;
 
-  // The references and `anchors`, which may be empty only if all slices are, must outlive the object.
+  // The references and `anchors`, which may be empty only if all slices are, must outlive the object. It builds
+  // `tables` if they are null.
   SliceFetch(const proto::JobSetup& job, const SamplingLog& log, const SampleDirectory& directory, MatrixView anchors,
-             std::vector<MissingSlice> slices, SliceCache& cache, LoadSlice load_slice);
+             std::unique_ptr<const AnchorTables> tables, std::vector<MissingSlice> slices, SliceCache& cache,
+             LoadSlice load_slice);
   SliceFetch(const SliceFetch&) = delete;
   SliceFetch& operator=(const SliceFetch&) = delete;
 
@@ -50,8 +61,7 @@ class SliceFetch : private BatchedRowFetch::Lists {
   SliceCache& cache_;
   LoadSlice load_slice_;
   BatchedRowFetch row_fetch_;
-  std::optional<CellReferences> references_;
-  std::optional<CenterIndex> anchor_index_;
+  std::unique_ptr<const AnchorTables> tables_;  // May be null if no slice has rows.
   // Of the slice that is being encoded.
   std::optional<SliceWriter> writer_;
   std::vector<std::string> chunks_;

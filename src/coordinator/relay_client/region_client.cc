@@ -6,6 +6,7 @@
 #include <ranges>
 #include <utility>
 
+#include "algorithm/budget/message_bounds.h"
 #include "base/hash.h"
 #include "base/message.h"
 #include "rpc/retry.h"
@@ -36,6 +37,14 @@ std::uint64_t bound_report_bytes(const proto::Region& region) {
   const std::uint64_t site_count = region.sites_size();
   return 4096 +
          name_bytes * (5 * site_count + 2 * kMaxStepCount * std::min<std::uint64_t>(site_count, kSlowestSiteCount));
+}
+
+// Covers two calls to each holder, each on a new connection.
+std::uint64_t estimate_pin_bytes(const proto::PinRequest& pin) {
+  std::uint64_t call_count = pin.probes_size();
+  for (const proto::SiteVersion& version : pin.required()) call_count += std::max(1, version.holders_size());
+  return 2 *
+         (call_count * compute_call_byte_bound(kSiteEntrySizeBytes + 2 * kEnvelopeSizeBytes) + 2 * pin.ByteSizeLong());
 }
 
 }  // namespace
@@ -265,6 +274,8 @@ std::uint64_t RegionClient::estimate_site_bytes(const Request& request) const {
   if (request.blocked_status.denied_bytes() > 0) {
     return allowance + std::max(request.blocked_status.max_denied_bytes(), request.denied_bytes / 4);
   }
+  // A job's first call is the likeliest to meet a relay that has just failed, which is charged its whole limit.
+  if (request.operation.has_pin()) return std::min(allowance, estimate_pin_bytes(request.operation.pin()));
   const std::uint64_t session_id = operation_.ledger.get_session_id(region_.relays(request.relay.index));
   const auto state = state_.lock();
   const auto used = state->used_site_bytes.find({session_id, request.step, request.operation.operation_case()});
@@ -274,7 +285,7 @@ std::uint64_t RegionClient::estimate_site_bytes(const Request& request) const {
   return std::min(allowance, min_bytes + 2 * used->second);
 }
 
-void RegionClient::prepare_payload(Request& request) {
+proto::RelayCall RegionClient::make_prepare_call(const Request& request) const {
   proto::RelayCall call;
   call.set_transfer_id(request.payload.id);
   proto::PrepareCall& prepare = *call.mutable_prepare();
@@ -286,6 +297,38 @@ void RegionClient::prepare_payload(Request& request) {
     prepare.mutable_late_holders()->Assign(late_holders.begin(), late_holders.end());
   }
   prepare.mutable_late_holders()->Add(request.late_holders.begin(), request.late_holders.end());
+  return call;
+}
+
+RelayExchange RegionClient::exchange_prepare_call(Request& request, proto::RelayCall call) {
+  const bool is_bulk = request.priority != CallPriority::kInteractive;
+  const std::uint64_t range_bytes = request.priority == CallPriority::kBulk ? download_window_.get_first_range_bytes()
+                                                                            : download_window_.get_inline_limit();
+  const std::uint64_t call_bytes = call.ByteSizeLong();
+  RelayExchange exchange;
+  const auto run_call = [&] {
+    exchange = exchange_call(request, std::move(call),
+                             {.link_bytes = max_report_bytes_,
+                              .payload_bytes = request.payload_checksum ? 0 : range_bytes,
+                              .site_bytes = estimate_site_bytes(request),
+                              .min_site_bytes = request.blocked_status.max_denied_bytes(),
+                              .may_start_session = request.operation.has_pin(),
+                              .is_payload_optional = true});
+  };
+  // Its one connection would otherwise get a small share of the link.
+  request.priority == CallPriority::kEagerBulk ? download_window_.run_with_precedence(request.rank, run_call)
+                                               : run_call();
+  // Only an interactive call measures a rate, that of its busier direction. Bulk calls compete with each other.
+  const std::uint64_t inline_bytes = is_bulk ? 0 : call_bytes + exchange.reply.payload().size();
+  const bool is_upload = call_bytes > exchange.reply.payload().size();
+  upload_window_.record_inline_call(is_upload ? inline_bytes : 0, exchange.duration);
+  download_window_.record_inline_call(is_upload ? 0 : inline_bytes, exchange.duration);
+  return exchange;
+}
+
+void RegionClient::prepare_payload(Request& request) {
+  proto::RelayCall call = make_prepare_call(request);
+  proto::PrepareCall& prepare = *call.mutable_prepare();
   if (request.upload.id == 0 && request.operation.ByteSizeLong() <= upload_window_.get_inline_limit()) {
     *prepare.mutable_request() = request.operation;
   } else {
@@ -303,27 +346,62 @@ void RegionClient::prepare_payload(Request& request) {
     std::size_t& relay_log_size = state->relays[request.relay.index].log_size;
     relay_log_size = std::max(relay_log_size, request.log_size);
   };
-  const bool is_bulk = request.priority != CallPriority::kInteractive;
-  const std::uint64_t range_bytes = request.priority == CallPriority::kBulk ? download_window_.get_first_range_bytes()
-                                                                            : download_window_.get_inline_limit();
-  const std::uint64_t call_bytes = call.ByteSizeLong();
   // Also after a failure: the entries may have arrived, and asking costs less than sending them again.
   boost::scope::scope_exit assume_delivery(record_log_delivery);
-  RelayExchange exchange = exchange_call(request, std::move(call),
-                                         {.link_bytes = max_report_bytes_,
-                                          .payload_bytes = request.payload_checksum ? 0 : range_bytes,
-                                          .site_bytes = estimate_site_bytes(request),
-                                          .min_site_bytes = request.blocked_status.max_denied_bytes(),
-                                          .may_start_session = request.operation.has_pin(),
-                                          .is_payload_optional = true});
-  proto::RelayReply& reply = exchange.reply;
-  assume_delivery.set_active(!reply.has_log_gap());
-  // Only an interactive call measures a rate, that of its busier direction. Bulk calls compete with each other.
-  const std::uint64_t inline_bytes = is_bulk ? 0 : call_bytes + reply.payload().size();
-  const bool is_upload = call_bytes > reply.payload().size();
-  upload_window_.record_inline_call(is_upload ? inline_bytes : 0, exchange.duration);
-  download_window_.record_inline_call(is_upload ? 0 : inline_bytes, exchange.duration);
+  RelayExchange exchange = exchange_prepare_call(request, std::move(call));
+  assume_delivery.set_active(!exchange.reply.has_log_gap());
+  apply_prepare_reply(request, std::move(exchange));
+}
 
+void RegionClient::start_prefetch(const std::string& step, const proto::RelayRequest& operation, CallPriority priority,
+                                  std::uint32_t sequence_number) {
+  auto prefetch = std::make_unique<Prefetch>();
+  prefetch->relay = channel_.get_relay();
+  prefetch->transfer_id = runtime_.generate_identifier();
+  const std::string key = operation.SerializeAsString();
+  const std::size_t log_size = get_log_size();
+  prefetch->task = runtime_.start_task([=, this, &started = *prefetch] {
+    Request request = make_request(step, operation, log_size, priority, sequence_number);
+    request.relay = started.relay;
+    request.payload.id = started.transfer_id;
+    proto::RelayCall call = make_prepare_call(request);
+    call.mutable_prepare()->set_prefetch_rank(request.rank);
+    *call.mutable_prepare()->mutable_request() = operation;
+    *call.mutable_prepare()->mutable_request()->mutable_log() =
+        state_.lock()->log.make_suffix(log_size, {.log_size = log_size});
+    // The request that adopts the prefetch meets a lasting fault again.
+    try {
+      started.exchange = exchange_prepare_call(request, std::move(call));
+    } catch (const RelayFailure&) {
+    } catch (const Error&) {
+    }
+  });
+  state_.lock()->prefetches.emplace(key, std::move(prefetch));
+}
+
+void RegionClient::adopt_prefetch(Request& request) {
+  auto state = state_.lock();
+  if (state->prefetches.empty()) return;
+  const auto node = state->prefetches.extract(request.operation.SerializeAsString());
+  state.unlock();
+  if (node.empty()) return;
+  Prefetch& prefetch = *node.mapped();
+  prefetch.task.get();
+  if (!prefetch.exchange) return;
+  request.relay = prefetch.relay;
+  request.payload.id = prefetch.transfer_id;
+  // A site's timeout must not include the time for which other regions have delayed this request.
+  prefetch.exchange->reply_time = runtime_.get_monotonic_time();
+  apply_prepare_reply(request, std::move(*prefetch.exchange));
+}
+
+void RegionClient::discard_prefetches() {
+  const auto prefetches = std::exchange(state_.lock()->prefetches, {});
+  for (const auto& prefetch : prefetches | std::views::values) prefetch->task.wait();
+}
+
+void RegionClient::apply_prepare_reply(Request& request, RelayExchange exchange) {
+  proto::RelayReply& reply = exchange.reply;
   request.blocked_status = reply.blocked_status();
   request.denied_bytes =
       reply.blocked_status().denied_bytes() + (reply.blocked_status().sites().empty() ? 0 : request.denied_bytes);
@@ -369,16 +447,23 @@ void RegionClient::download_ranges(Request& request) {
                  region_.relays(request.relay.index), checksum, request.payload_checksum.value_or(0));
 }
 
+RegionClient::Request RegionClient::make_request(const std::string& step, proto::RelayRequest operation,
+                                                 std::size_t log_size, CallPriority priority,
+                                                 std::uint32_t sequence_number) const {
+  return {.step = step,
+          .operation = std::move(operation),
+          .log_size = log_size,
+          .priority = priority,
+          .rank = (std::uint64_t{std::to_underlying(priority)} << 32) + sequence_number,
+          .payload = {.id = runtime_.generate_identifier()}};
+}
+
 std::string RegionClient::call_relay(const std::string& step, proto::RelayRequest operation, std::size_t log_size,
                                      CallPriority priority, std::uint32_t sequence_number) {
-  Request request{.step = step,
-                  .operation = std::move(operation),
-                  .log_size = log_size,
-                  .priority = priority,
-                  .rank = (std::uint64_t{std::to_underlying(priority)} << 32) + sequence_number,
-                  .payload = {.id = runtime_.generate_identifier()}};
+  Request request = make_request(step, std::move(operation), log_size, priority, sequence_number);
   channel_.open_request(step);
   const boost::scope::scope_exit close_request([&] { channel_.close_request(); });
+  adopt_prefetch(request);
   while (!request.is_complete()) {
     request.relay = channel_.get_relay();
     request.attempt_time = runtime_.get_monotonic_time();
@@ -387,9 +472,6 @@ std::string RegionClient::call_relay(const std::string& step, proto::RelayReques
     try {
       if (request.payload.relay_index == request.relay.index) {
         download_ranges(request);
-      } else if (priority == CallPriority::kEagerBulk) {
-        // Its one connection would otherwise get a small share of the link.
-        download_window_.run_with_precedence(request.rank, [&] { prepare_payload(request); });
       } else {
         prepare_payload(request);
       }

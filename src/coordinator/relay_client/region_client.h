@@ -3,6 +3,7 @@
 #include <atomic>
 #include <cstdint>
 #include <functional>
+#include <future>
 #include <map>
 #include <memory>
 #include <optional>
@@ -28,6 +29,7 @@ class RegionClient {
  public:
   // Both references must outlive the client.
   RegionClient(JobOperation& operation, const proto::Region& region);
+  ~RegionClient() { discard_prefetches(); }
 
   [[nodiscard]] const proto::Region& get_region() const { return region_; }
   [[nodiscard]] std::size_t get_log_size() const;
@@ -42,8 +44,23 @@ class RegionClient {
   [[nodiscard]] std::string call_relay(const std::string& step, proto::RelayRequest operation, std::size_t log_size,
                                        CallPriority priority = CallPriority::kBulk, std::uint32_t sequence_number = 0);
 
+  // Starts the first call of a call_relay with these arguments, while another request delivers the whole log and
+  // collects the reservoir; see PrepareCall.prefetch_rank. A later call_relay with an equal `operation` continues from
+  // the reply, so its log must give the same payload. A failure has no effect but its bytes.
+  void start_prefetch(const std::string& step, const proto::RelayRequest& operation, CallPriority priority,
+                      std::uint32_t sequence_number);
+  // Waits for the unused prefetches, so that their bytes are counted exactly, and discards their replies.
+  void discard_prefetches();
+
  private:
   struct Request;
+
+  struct Prefetch {
+    std::shared_future<void> task;
+    RelayChoice relay;
+    std::uint64_t transfer_id = 0;
+    std::optional<RelayExchange> exchange;  // Set by `task` unless the call fails.
+  };
 
   // Bytes that cross the link in ranges.
   struct Transfer {
@@ -62,6 +79,7 @@ class RegionClient {
   struct State {
     JobLog log;
     std::vector<LogReceiver> relays;
+    std::map<std::string, std::unique_ptr<Prefetch>> prefetches;  // By serialized operation.
     // The site bytes of the latest request, by session, step and operation.
     std::map<std::tuple<std::uint64_t, std::string, proto::RelayRequest::OperationCase>, std::uint64_t> used_site_bytes;
     // Set while the other relays are asked whether they reach the sites that block this one.
@@ -77,6 +95,14 @@ class RegionClient {
   void prepare_payload(Request& request);
   void download_ranges(Request& request);
 
+  [[nodiscard]] Request make_request(const std::string& step, proto::RelayRequest operation, std::size_t log_size,
+                                     CallPriority priority, std::uint32_t sequence_number) const;
+  [[nodiscard]] proto::RelayCall make_prepare_call(const Request& request) const;
+  // Throws RelayFailure.
+  [[nodiscard]] RelayExchange exchange_prepare_call(Request& request, proto::RelayCall call);
+  void apply_prepare_reply(Request& request, RelayExchange exchange);
+  // Waits for the prefetch of the request's operation, if there is one, and applies its reply.
+  void adopt_prefetch(Request& request);
   [[nodiscard]] Transfer make_upload(const proto::RelayRequest& message, const RelayChoice& relay);
   [[nodiscard]] proto::LogSuffix make_log_suffix(const Request& request) const;
   [[nodiscard]] std::uint64_t estimate_site_bytes(const Request& request) const;

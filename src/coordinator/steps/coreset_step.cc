@@ -48,12 +48,12 @@ std::optional<proto::EncodedAnchors> load_provisional_anchors(BlobReader& blobs,
 }  // namespace
 
 CoresetTransfer::CoresetTransfer(JobOperation& operation, const RegionClients& regions, DecodedParts& decoded_parts,
-                                 CoresetRequest request)
+                                 CoresetRequest request, bool should_download)
     : operation_(operation),
       decoded_parts_(decoded_parts),
       request_(std::move(request)),
       cached_jobs_(is_provisional() ? decltype(cached_jobs_)() : operation.dependencies.context.open_cached_jobs()) {
-  operation.progress.start_step("coreset");
+  if (should_download) operation.progress.start_step("coreset");
   for (const auto [client, region] : std::views::zip(regions, request_.regions)) {
     if (region.inherited_header == nullptr && !is_provisional()) {
       proto::RelayLogEntry entry;
@@ -66,10 +66,9 @@ CoresetTransfer::CoresetTransfer(JobOperation& operation, const RegionClients& r
   std::ranges::stable_sort(
       parts_, {}, [](const PartLocation& part) { return std::pair(!part.range.is_priority, part.range.end_fraction); });
   const std::set<std::string> stored_keys = link_blobs();
-  for (std::size_t region = 0; region < regions.size(); ++region) {
-    plan_batches(region, stored_keys);
-    open_download_count_ += 1 + downloads_[region].batches.size();
-  }
+  for (std::size_t region = 0; region < regions.size(); ++region) plan_batches(region, stored_keys);
+  if (!should_download) return;
+  for (const RegionDownload& download : downloads_) open_download_count_ += 1 + download.batches.size();
   check_free_space(stored_keys.empty() ? regions.size() : 0);
   const auto stored_count = std::ranges::count_if(parts_, [](const PartLocation& part) { return !part.batch_index; });
   operation.progress.advance_transfer(static_cast<double>(stored_count) / static_cast<double>(parts_.size()));
@@ -85,6 +84,16 @@ CoresetTransfer::CoresetTransfer(JobOperation& operation, const RegionClients& r
       download.stream_tasks.push_back(start_task([this, region, index] { download_stream(region, index); }));
   }
   join_started_tasks.set_active(false);
+}
+
+void CoresetTransfer::prefetch_batches(JobOperation& operation, const RegionClients& regions,
+                                       DecodedParts& decoded_parts, CoresetRequest request) {
+  const CoresetTransfer transfer(operation, regions, decoded_parts, std::move(request), /*should_download=*/false);
+  for (const auto [region, download] : std::views::enumerate(transfer.downloads_)) {
+    if (download.client.get_region().is_local()) continue;
+    for (std::size_t index = 0; index < std::min(kStreamCount, download.batches.size()); ++index)
+      prefetch_parts(transfer.plan_fetch(download.batches[index]), transfer.find_cached_parts(region, index));
+  }
 }
 
 CoresetTransfer::~CoresetTransfer() { join_tasks(); }
@@ -271,9 +280,8 @@ void CoresetTransfer::wait_for_overlapping_parts(const PartLocation& part) const
   }
 }
 
-void CoresetTransfer::download_batch(std::size_t region, std::size_t batch_index) {
+RowCache::CachedParts CoresetTransfer::find_cached_parts(std::size_t region, std::size_t batch_index) const {
   const RegionDownload& download = downloads_[region];
-  if (batch_index >= kFirstStreamCount) download.header_task.get();
   const RegionCoresetRequest& request = request_.regions[region];
   const std::span<const PartLocation* const> parts = download.batches[batch_index];
   std::vector<RowCache::Query> queries;
@@ -290,12 +298,17 @@ void CoresetTransfer::download_batch(std::size_t region, std::size_t batch_index
   }
   const double max_row_count =
       kMaxCachedRowRatio * (share * static_cast<double>(request.plan.expected_row_count()) + 1);
-  download_parts(parts, download.cache.value().find_parts(queries, std::llround(max_row_count)));
-  finish_download(parts.size());
+  return download.cache.value().find_parts(queries, std::llround(max_row_count));
 }
 
-void CoresetTransfer::download_parts(std::span<const PartLocation* const> parts,
-                                     const RowCache::CachedParts& cached) const {
+void CoresetTransfer::download_batch(std::size_t region, std::size_t batch_index) {
+  const RegionDownload& download = downloads_[region];
+  if (batch_index >= kFirstStreamCount) download.header_task.get();
+  download_parts(download.batches[batch_index], find_cached_parts(region, batch_index));
+  finish_download(download.batches[batch_index].size());
+}
+
+PartFetch CoresetTransfer::plan_fetch(std::span<const PartLocation* const> parts) const {
   const std::size_t region = parts.front()->region;
   const RegionDownload& download = downloads_[region];
   // The few batches of an inherited plan take a few round trips of the link's time. The warm start's get the first one.
@@ -305,12 +318,19 @@ void CoresetTransfer::download_parts(std::span<const PartLocation* const> parts,
   PartFetch fetch{download.client, download.log_size, is_eager ? CallPriority::kEagerBulk : CallPriority::kBulk,
                   // The header has 0. Batches start concurrently, and the solver needs the earliest ones first.
                   static_cast<std::uint32_t>(1 + parts.front()->batch_index.value_or(0)), make_request(region),
-                  [&] -> const PartCodec& { return get_codec(region); }};
+                  [this, region] -> const PartCodec& { return get_codec(region); }};
   const std::size_t slice_part_count = get_part_count(request_.regions[region].plan.layout());
   for (const PartLocation* part : parts)
     fetch.request.mutable_parts()->add_part_numbers(part->slice * slice_part_count + part->part_index);
+  return fetch;
+}
+
+void CoresetTransfer::download_parts(std::span<const PartLocation* const> parts,
+                                     const RowCache::CachedParts& cached) const {
+  const std::size_t region = parts.front()->region;
   std::vector<std::string> values;
-  for (const proto::EncodedPart& encoded : fetch_parts(fetch, cached)) values.push_back(encoded.SerializeAsString());
+  for (const proto::EncodedPart& encoded : fetch_parts(plan_fetch(parts), cached))
+    values.push_back(encoded.SerializeAsString());
   std::map<std::string, std::string_view> blobs;
   for (const auto [part, value] : std::views::zip(parts, values))
     blobs[get_keys(region).get_part_key(part->slice, part->part_index)] = value;

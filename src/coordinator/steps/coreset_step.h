@@ -59,9 +59,15 @@ class CoresetTransfer final : public CoresetSampler {
  public:
   // The references, and what the request points to, must outlive the object.
   CoresetTransfer(JobOperation& operation, const RegionClients& regions, DecodedParts& decoded_parts,
-                  CoresetRequest request);
+                  CoresetRequest request)
+      : CoresetTransfer(operation, regions, decoded_parts, std::move(request), /*should_download=*/true) {}
   // Stops the operation if downloads are still running, and waits for them.
   ~CoresetTransfer() override;
+
+  // Asks the remote relays for the first batches of an inherited coreset while they collect their reservoirs, which
+  // saves a later transfer of `request` a round trip. No part depends on the stratum factors, so it may lack them.
+  static void prefetch_batches(JobOperation& operation, const RegionClients& regions, DecodedParts& decoded_parts,
+                               CoresetRequest request);
 
   [[nodiscard]] const CoresetRequest& get_request() const { return request_; }
   // In ascending order of fraction, after the priority parts, which is about their order of arrival.
@@ -105,6 +111,10 @@ class CoresetTransfer final : public CoresetSampler {
     std::vector<std::shared_future<void>> stream_tasks;  // Each downloads every kStreamCount-th batch.
   };
 
+  // Without `should_download`, it only links the stored parts and plans the batches.
+  CoresetTransfer(JobOperation& operation, const RegionClients& regions, DecodedParts& decoded_parts,
+                  CoresetRequest request, bool should_download);
+
   [[nodiscard]] bool is_provisional() const { return request_.attempt == kProvisionalAttempt; }
   // Returns a request without an operation.
   [[nodiscard]] proto::RelayRequest make_request(std::size_t region) const;
@@ -122,6 +132,8 @@ class CoresetTransfer final : public CoresetSampler {
   void wait_for_batch(std::size_t region, std::size_t batch_index) const;
   // Waits for the parts that may share rows with `part`, which is of a later transfer.
   void wait_for_overlapping_parts(const PartLocation& part) const;
+  [[nodiscard]] RowCache::CachedParts find_cached_parts(std::size_t region, std::size_t batch_index) const;
+  [[nodiscard]] PartFetch plan_fetch(std::span<const PartLocation* const> parts) const;
   void download_batch(std::size_t region, std::size_t batch_index);
   void download_parts(std::span<const PartLocation* const> parts, const RowCache::CachedParts& cached) const;
   // Returns the rows of load(blobs, key, codec), a shared pointer to a DecodedPart.

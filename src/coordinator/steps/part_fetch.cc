@@ -5,11 +5,24 @@
 #include "base/message.h"
 
 namespace coreset {
+namespace {
+
+proto::RelayRequest make_request(const PartFetch& fetch, const RowCache::CachedParts& cached) {
+  proto::RelayRequest request = fetch.request;
+  for (const proto::EncodedPart& part : cached.parts)
+    request.mutable_parts()->add_cached_parts()->set_digest(part.digest());
+  return request;
+}
+
+}  // namespace
+
+void prefetch_parts(const PartFetch& fetch, const RowCache::CachedParts& cached) {
+  fetch.client.start_prefetch("coreset", make_request(fetch, cached), fetch.priority, fetch.sequence_number);
+}
 
 std::vector<proto::EncodedPart> fetch_parts(const PartFetch& fetch, const RowCache::CachedParts& cached) {
-  proto::RelayRequest request = fetch.request;
+  proto::RelayRequest request = make_request(fetch, cached);
   proto::PartsRequest& parts_request = *request.mutable_parts();
-  for (const proto::EncodedPart& part : cached.parts) parts_request.add_cached_parts()->set_digest(part.digest());
   const auto call_relay = [&] {
     auto reply = parse_message<proto::PartsReply>(
         fetch.client.call_relay("coreset", request, fetch.log_size, fetch.priority, fetch.sequence_number));

@@ -23,4 +23,7 @@ struct PartFetch {
 // Returns the parts, each complete. The rows of `cached` do not cross the link, unless it is damaged.
 std::vector<proto::EncodedPart> fetch_parts(const PartFetch& fetch, const RowCache::CachedParts& cached);
 
+// Starts the first call of fetch_parts with equal arguments. See RegionClient::start_prefetch.
+void prefetch_parts(const PartFetch& fetch, const RowCache::CachedParts& cached);
+
 }  // namespace coreset

@@ -74,13 +74,13 @@ ReservoirOutcome ReservoirSteps::inherit_plan(const SourceJob& source, const Get
   check_plan_partitions(job_, partitions_, earlier);
   origin_.set_is_inherited(true);
   origin_.set_job_id(earlier.job_id());
-  std::vector<proto::RegionHeader> headers;
-  for (const auto& region : regions_) {
+  inherited_headers_.resize(regions_.size());
+  run_concurrently(operation_.dependencies.runtime, regions_.size(), regions_.size(), [&](std::size_t region) {
     proto::RelayLogEntry entry;
-    *entry.mutable_inherited_header() =
-        headers.emplace_back(load_plan_header(source, region->get_region().name()).value_or(proto::RegionHeader()));
-    if (headers.back().has_plan()) region->append_entry(entry, proto::ENTRY_SCOPE_INHERITED);
-  }
+    *entry.mutable_inherited_header() = inherited_headers_[region] =
+        load_plan_header(source, partitions_[region].region).value_or(proto::RegionHeader());
+    if (entry.inherited_header().has_plan()) regions_[region]->append_entry(entry, proto::ENTRY_SCOPE_INHERITED);
+  });
   std::size_t size_bytes = 0;
   for (const proto::EncodedAnchors& differences : earlier.center_differences())
     size_bytes += differences.ByteSizeLong();
@@ -93,6 +93,7 @@ ReservoirOutcome ReservoirSteps::inherit_plan(const SourceJob& source, const Get
   ReservoirOutcome outcome =
       inherit_reservoirs(*this, job_, operation_.specification.parameters(), partitions_, earlier, measured_);
 
+  std::vector<proto::RegionHeader> headers = std::exchange(inherited_headers_, {});
   std::vector<proto::CoresetPlan> plans;
   std::vector<proto::PlanForecast> forecasts;
   for (std::size_t region = 0; region < regions_.size(); ++region) {
@@ -138,6 +139,8 @@ std::optional<std::string> ReservoirSteps::find_renewal_reason(const ReservoirOu
 ReservoirOutcome ReservoirSteps::renew_plan(const std::string& reason, const GetCenters& get_initial_centers) {
   spdlog::info("job_id={} makes a new plan: {}", operation_.specification.job_id(), reason);
   origin_.set_renewal_reason(reason);
+  inherited_headers_.clear();
+  for (const auto& region : regions_) region->discard_prefetches();
   if (origin_.is_inherited()) append_setups();
   operation_.set_checkpoint_prefix("");
   inherited_measured_.reset();
@@ -225,7 +228,7 @@ void ReservoirSteps::prepare_reservoirs(std::span<const RegionSlices> slices, st
     *entry.mutable_slices() = region_slices.list;
     region->append_entry(entry);
   }
-  if (origin_.is_inherited()) return;
+  if (origin_.is_inherited()) return plan_prefetch(slices);
   // New anchors start from the centers.
   send_initial_centers(mean_cost);
   // The row cache has the rows of an abandoned plan, and of a provisional coreset that an earlier leader has sent.
@@ -237,17 +240,41 @@ void ReservoirSteps::prepare_reservoirs(std::span<const RegionSlices> slices, st
                                                      {job_, slices, row_counts, get_anchor_predictions()});
 }
 
+void ReservoirSteps::plan_prefetch(std::span<const RegionSlices> slices) {
+  // After a checkpoint, no request would collect the reservoirs.
+  if (!std::ranges::all_of(inherited_headers_, &proto::RegionHeader::has_plan) ||
+      operation_.dependencies.context.load_blob(make_checkpoint_key("sample", call_count_)))
+    return;
+  CoresetRequest request{.plan = JobPlan(job_), .attempt = kInheritedAttempt};
+  for (const auto [region_slices, header] : std::views::zip(slices, inherited_headers_))
+    request.regions.push_back({region_slices.summaries, header.plan(), &header, &header.initial_centers()});
+  prefetch_request_ = std::move(request);
+}
+
+void ReservoirSteps::prefetch_batches() {
+  // A transfer meets any lasting fault again.
+  try {
+    CoresetTransfer::prefetch_batches(operation_, regions_, decoded_parts_,
+                                      std::exchange(prefetch_request_, std::nullopt).value());
+  } catch (const Error&) {
+  }
+}
+
 std::vector<std::string> ReservoirSteps::call_regions(std::span<const proto::SamplingRequest> requests) {
   const std::string step = get_step_name(requests.front());
   const bool includes_measure = requests.front().collect().should_measure();
   if (includes_measure) operation_.progress.start_step("measure");
   operation_.progress.start_step(step);
-  std::vector<std::string> payloads = coreset::call_regions(
-      operation_, regions_, step, make_checkpoint_key(step, call_count_++), [&](std::size_t region) {
-        proto::RelayRequest request;
-        *request.mutable_sampling() = requests[region];
-        return request;
-      });
+  std::vector<std::string> payloads;
+  run_concurrently(operation_.dependencies.runtime, prefetch_request_ ? 2 : 1, 2, [&](std::size_t task) {
+    if (task == 1) return prefetch_batches();
+    payloads = coreset::call_regions(operation_, regions_, step, make_checkpoint_key(step, call_count_++),
+                                     [&](std::size_t region) {
+                                       proto::RelayRequest request;
+                                       *request.mutable_sampling() = requests[region];
+                                       return request;
+                                     });
+  });
   if (includes_measure) operation_.progress.finish_step("measure");
   operation_.progress.finish_step(step);
   return payloads;

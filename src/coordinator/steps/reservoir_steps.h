@@ -68,6 +68,8 @@ class ReservoirSteps final : private RegionChannel {
   void prepare_reservoirs(std::span<const RegionSlices> slices, std::span<const double> row_counts,
                           double mean_cost) override;
 
+  void plan_prefetch(std::span<const RegionSlices> slices);
+  void prefetch_batches();
   void append_setups();
   void append_centers(const proto::EncodedAnchors& differences, proto::EntryScope scope);
   void send_initial_centers(double mean_cost);
@@ -89,6 +91,9 @@ class ReservoirSteps final : private RegionChannel {
   std::vector<proto::EncodedAnchors> center_differences_;
   Matrix shared_centers_;
   std::unique_ptr<CoresetTransfer> provisional_transfer_;
+  // Both are set only during inherit_plan.
+  std::vector<proto::RegionHeader> inherited_headers_;
+  std::optional<CoresetRequest> prefetch_request_;
 };
 
 }  // namespace coreset
