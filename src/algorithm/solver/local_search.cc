@@ -22,7 +22,7 @@ constexpr std::size_t kMaxRoundCount = 12;
 // A round has stalled if it lowers the cost by less than this fraction.
 constexpr double kMinRoundGain = 2e-3;
 // Each iteration repairs the labels that earlier ones missed, so half of the tracker's default suffices.
-constexpr std::size_t kSearchedCentersPerRow = 256;
+constexpr std::size_t kSearchedCentersPerRow = LocalSearch::kMaxFewCenterCount / 2;
 // A cluster splits once per round, so after a split that gains this multiple of the mean cluster cost, a separated
 // cluster may still lack a center.
 constexpr double kLargeSplitGain = 3;
@@ -31,9 +31,16 @@ constexpr double kInitialLossFactor = 0.3;
 constexpr double kMinPerturbationGain = 5e-4;
 // or of the centers' sampling error, which is about k / row_count of the cost. Smaller gains mostly fit the sample.
 constexpr double kMinSamplingErrorShare = 0.05;
+// With many centers, repulsion lets the rounds fit the sample faster. These shares then apply to a perturbation and to
+// a round.
+constexpr double kMinRepelledPerturbationShare = 0.4;
+constexpr double kMinRepelledRoundShare = 0.2;
 constexpr double kInitialRepulsion = 6;
+// Of the first iteration of a round.
+constexpr double kRoundRepulsion = 2;
 // Repulsion counts at most this share of a cluster's weight for a row, so that it does not dissolve small clusters.
 constexpr double kMaxRepelledShare = 0.02;
+constexpr std::size_t kPrefetchRowCount = 4;
 
 }  // namespace
 
@@ -47,8 +54,8 @@ LocalSearch::LocalSearch(WeightedView rows, Solution start, RandomStream random,
   for (std::size_t center = 0; is_cosine && center < centers_.get_row_count(); ++center)
     normalize_center(centers_.get_row(center));
   clustering_.assign_rows(centers_);
-  // With fewer centers, each iteration searches all rows, which is fastest in their stored order.
-  if (centers_.get_row_count() > 2 * kSearchedCentersPerRow) clustering_.sort_rows();
+  // A search of all rows is fastest in their stored order.
+  if (has_many_centers()) clustering_.sort_rows();
   move_centers(clustering_.get_tracker().get_assignment());
 }
 
@@ -59,10 +66,12 @@ LocalSearch& LocalSearch::run_iterations(std::size_t max_iteration_count) {
 }
 
 LocalSearch& LocalSearch::relocate_centers() {
+  const double min_gain =
+      std::max(kMinRoundGain, has_many_centers() ? kMinRepelledRoundShare * estimate_sampling_error() : 0);
   for (std::size_t round = 0; round < kMaxRoundCount; ++round) {
     const double previous_cost = clustering_.get_cost();
     if (!run_round(/*loss_factor=*/1)) break;
-    if (clustering_.get_cost() > previous_cost * (1 - kMinRoundGain) && !has_large_split_) break;
+    if (clustering_.get_cost() > previous_cost * (1 - min_gain) && !has_large_split_) break;
   }
   return *this;
 }
@@ -75,17 +84,13 @@ LocalSearch& LocalSearch::perturb_centers(std::size_t round_count) {
   return *this;
 }
 
-LocalSearch& LocalSearch::repeat_perturbation(std::size_t round_count) {
-  const double sampling_error =
-      static_cast<double>(centers_.get_row_count()) / static_cast<double>(clustering_.get_rows().weights.size());
-  const double min_gain = std::max(kMinPerturbationGain, kMinSamplingErrorShare * sampling_error);
-  // Annealing may have ended above the best cost, and the first repetition starts from there.
-  double previous_cost = clustering_.get_cost();
-  for (std::size_t repetition = 0; repetition < kMaxRoundCount; ++repetition) {
-    perturb_centers(round_count);
-    if (best_.cost >= std::exchange(previous_cost, best_.cost) * (1 - min_gain)) break;
-  }
-  return *this;
+bool LocalSearch::try_perturbation(std::size_t round_count) {
+  const double error_share = has_many_centers() ? kMinRepelledPerturbationShare : kMinSamplingErrorShare;
+  const double min_gain = std::max(kMinPerturbationGain, error_share * estimate_sampling_error());
+  // Annealing may have ended above the best cost, and the first perturbation starts from there.
+  const double previous_cost = perturbation_count_++ == 0 ? clustering_.get_cost() : best_.cost;
+  perturb_centers(round_count);
+  return best_.cost < previous_cost * (1 - min_gain) && perturbation_count_ < kMaxRoundCount;
 }
 
 LocalSearch& LocalSearch::anneal_centers(std::size_t iteration_count) {
@@ -114,6 +119,12 @@ LocalSearch& LocalSearch::move_boundaries() {
   return *this;
 }
 
+bool LocalSearch::has_many_centers() const { return centers_.get_row_count() > kMaxFewCenterCount; }
+
+double LocalSearch::estimate_sampling_error() const {
+  return static_cast<double>(centers_.get_row_count()) / static_cast<double>(clustering_.get_rows().weights.size());
+}
+
 bool LocalSearch::run_round(double loss_factor) {
   std::vector<RelocationEstimate> estimates = estimate_relocations(clustering_, random_.draw_bits());
   const std::size_t relocation_count =
@@ -128,7 +139,15 @@ bool LocalSearch::run_round(double loss_factor) {
   has_large_split_ = relocation_count > 0 && max_gain > kLargeSplitGain * clustering_.get_mean_cluster_cost();
   if (relocation_count == 0 && has_converged_) return false;
   has_converged_ = false;
-  run_iterations(kRoundIterationCount);
+  if (has_many_centers()) {
+    Assignment assignment = clustering_.get_tracker().get_assignment();
+    reassign_with_repulsion(kRoundRepulsion, assignment);
+    move_centers(assignment);
+    // The estimates need each row in the cluster of its nearest center.
+    move_centers(clustering_.assign_rows(centers_));
+  } else {
+    run_iterations(kRoundIterationCount);
+  }
   return true;
 }
 
@@ -139,6 +158,7 @@ void LocalSearch::reassign_with_repulsion(double repulsion, Assignment& assignme
   const std::span<const double> weights = clustering_.get_rows().weights;
   run_parallel_blocks(weights.size(), 1024, [&](std::size_t begin, std::size_t end) {
     for (std::size_t row = begin; row < end; ++row) {
+      tracker.prefetch_second_cost(row + kPrefetchRowCount);
       const std::uint32_t cluster = std::exchange(assignment.labels[row], nearest.labels[row]);
       assignment.costs[row] = nearest.costs[row];
       if (nearest.labels[row] != cluster) continue;

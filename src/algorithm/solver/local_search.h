@@ -22,6 +22,10 @@ struct Solution {
 // result depends on neither their number nor the instruction set. Not thread-safe.
 class LocalSearch {
  public:
+  // Up to this k, an iteration searches all rows again. Above it, most rows are compared with a few candidates, which
+  // also yields their second costs. Every round then begins with a mild iteration of anneal_centers(), at no cost.
+  static constexpr std::size_t kMaxFewCenterCount = 512;
+
   // Runs one iteration from the centers of `start`, and continues its counts. `rows` outlives the object.
   LocalSearch(WeightedView rows, Solution start, RandomStream random, bool is_cosine = false);
 
@@ -35,9 +39,9 @@ class LocalSearch {
   // none. The estimates ignore that the neighbors adapt, so such relocations often gain.
   LocalSearch& perturb_centers(std::size_t round_count);
 
-  // Repeats perturb_centers() until it gains little. Each relocation may gain only a little toward a much better
-  // solution, as when centers move from one categorical field to another.
-  LocalSearch& repeat_perturbation(std::size_t round_count);
+  // Runs perturb_centers(), and returns whether it gained enough to be repeated. Each relocation may gain only a little
+  // toward a much better solution, as when centers move from one categorical field to another.
+  bool try_perturbation(std::size_t round_count);
 
   // A row attracts its own center, which keeps it in its cluster, and with few rows per center that creates many poor
   // fixed points. These iterations cancel the attraction several times at first, and once at the end, which
@@ -52,6 +56,8 @@ class LocalSearch {
   [[nodiscard]] Solution get_solution() const { return best_; }
 
  private:
+  [[nodiscard]] bool has_many_centers() const;
+  [[nodiscard]] double estimate_sampling_error() const;
   // Returns false if nothing was relocated and Lloyd's iteration has converged.
   bool run_round(double loss_factor);
   void reassign_with_repulsion(double repulsion, Assignment& assignment);
@@ -63,6 +69,7 @@ class LocalSearch {
   Float64Matrix centers_;
   bool has_converged_ = false;
   bool has_large_split_ = false;
+  std::size_t perturbation_count_ = 0;
   Solution best_;
 };
 

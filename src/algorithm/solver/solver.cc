@@ -40,9 +40,8 @@ constexpr float kBoundaryCostRatio = 1.5F;
 // Clusters are unseparated if such rows have more than this share of the cost. They then have many poor local optima.
 constexpr double kMaxSeparatedBoundaryShare = 0.7;
 
-// Growth takes longer than all other stages together. Above this k, it runs only if it gains kMinGrowthGain with
+// Growth takes longer than all other stages together. With many centers, it runs only if it gains kMinGrowthGain with
 // kTrialK centers. That gain is at least 1.1% on hierarchies, and at most 0.5% on other data.
-constexpr std::size_t kMaxUnconditionalGrowthK = 512;
 constexpr std::size_t kTrialK = 64;
 constexpr double kMinGrowthGain = 0.006;
 
@@ -197,14 +196,12 @@ bool has_hierarchy(WeightedView rows, bool is_cosine, RandomStream random) {
   return costs[0] < (1 - kMinGrowthGain) * costs[1];
 }
 
-Solution finish_search(LocalSearch& search) {
-  return search.repeat_perturbation(kPerturbationRoundCount)
-      .run_iterations(kFinalIterationCount)
-      .move_boundaries()
-      .get_solution();
+Solution finish_search(LocalSearch& search, bool needs_perturbation = true) {
+  while (needs_perturbation) needs_perturbation = search.try_perturbation(kPerturbationRoundCount);
+  return search.run_iterations(kFinalIterationCount).move_boundaries().get_solution();
 }
 
-// Where clusters are unseparated, also tries grown centers and anneals the better solution.
+// Where clusters are unseparated, may also try grown centers, and then anneals the better solution.
 Solution search_from_seeds(WeightedView rows, std::size_t k, bool is_cosine, bool may_anneal, RandomStream random) {
   Solution best = seed_solution(rows, k, /*trial_count=*/2, random);
   {
@@ -212,15 +209,16 @@ Solution search_from_seeds(WeightedView rows, std::size_t k, bool is_cosine, boo
     search.relocate_centers();
     if (!may_anneal || k == 1 || has_separated_clusters(search.get_clustering())) return finish_search(search);
     best = search.get_solution();
-    bool should_grow = k <= kMaxUnconditionalGrowthK;
+    bool should_grow = k <= LocalSearch::kMaxFewCenterCount;
+    bool needs_perturbation = true;
     // A trial is too small to occupy many threads. With outliers, up to a quarter of them succeed by chance.
     run_parallel(should_grow ? 0 : 2, [&](std::size_t task) {
-      if (task == 0) search.anneal_centers(kAnnealingIterationCount);
+      if (task == 0) needs_perturbation = search.try_perturbation(kPerturbationRoundCount);
       if (task == 1)
         should_grow = has_hierarchy(rows, is_cosine, random) &&
                       has_hierarchy(rows, is_cosine, {RandomStream(random).draw_bits(), 1});
     });
-    if (!should_grow) return finish_search(search);
+    if (!should_grow) return finish_search(search, needs_perturbation);
   }
   Solution grown = grow_centers(rows, k, is_cosine, random);
   grown = LocalSearch(rows, std::move(grown), random, is_cosine).relocate_centers().get_solution();

@@ -18,6 +18,10 @@ namespace coreset {
 namespace {
 
 constexpr std::size_t kBlockRowCount = 4096;
+// A round reads all rows, however few candidates it has. So from this k on, the first ones add a fraction of the
+// centers.
+constexpr std::size_t kMinBatchedK = 2048;
+constexpr std::size_t kMinGrowthDivisor = 32;
 
 // A candidate would lower the cost of `row` to `cost`.
 struct Improvement {
@@ -50,10 +54,11 @@ class GreedySeeding {
   }
 
   void add_centers(std::size_t trial_count) {
+    const std::size_t min_growth = k_ < kMinBatchedK ? 1 : k_ / kMinGrowthDivisor;
     while (center_rows_.size() < k_) {
       // Later rounds repair the choices of early ones, so the last rounds are the smallest relative to the total.
       const std::size_t center_count = center_rows_.size();
-      const std::size_t growth = center_count * 4 < k_ ? center_count : (center_count + 2) / 3;
+      const std::size_t growth = center_count * 4 < k_ ? std::max(center_count, min_growth) : (center_count + 2) / 3;
       const std::size_t quota = std::min(growth, k_ - center_count);
       const std::vector<std::size_t> candidates = draw_rows(quota * trial_count);
       if (candidates.empty()) return;

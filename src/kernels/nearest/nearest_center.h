@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <ranges>
 #include <span>
 #include <vector>
 
@@ -57,6 +58,11 @@ class NearestCenterTracker {
   }
   [[nodiscard]] float compute_second_cost(std::size_t row) const {
     return second_costs_[row] == kUnknownCost ? compute_cost(row, get_second_center(row)) : second_costs_[row];
+  }
+  // Call it for ascending rows, a few before compute_second_cost().
+  void prefetch_second_cost(std::size_t row) const {
+    if (row < points_.row_count && second_costs_[row] == kUnknownCost)
+      points_.prefetch_row(std::views::iota(0UZ, points_.row_count), row);
   }
 
  private:
