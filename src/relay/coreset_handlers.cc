@@ -60,7 +60,8 @@ void set_inherited_coreset(StepContext& context, const RegionSample& sample, Cor
 }
 
 std::string handle_anchor_points(StepContext& context) {
-  return select_coreset(context)->get_sample().inputs.anchors.value().SerializeAsString();
+  if (context.request.has_provisional()) return *serialize_provisional_anchors(context);
+  return get_anchored_reservoir(context).sample.inputs.anchors.value().SerializeAsString();
 }
 
 std::string handle_header(StepContext& context) {

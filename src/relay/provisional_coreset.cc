@@ -1,6 +1,7 @@
 #include "relay/provisional_coreset.h"
 
 #include <optional>
+#include <tuple>
 #include <utility>
 
 #include "base/error.h"
@@ -22,6 +23,16 @@ struct ProvisionalRows {
 
 }  // namespace
 
+struct ProvisionalAnchorState {
+  std::shared_ptr<const std::string> bytes;
+};
+
+std::shared_ptr<const std::string> serialize_provisional_anchors(StepContext& context) {
+  const auto state = context.states.provisional_anchors.lock();
+  if (!state->bytes) state->bytes = std::make_shared<std::string>(collect_anchors(context).SerializeAsString());
+  return state->bytes;
+}
+
 struct ProvisionalState {
   ProvisionalRows& open_rows(StepContext& context) {
     if (!rows)
@@ -34,6 +45,8 @@ struct ProvisionalState {
 };
 
 std::shared_ptr<const AnchoredReservoir> open_provisional_reservoir(StepContext& context) {
+  // The concurrent request for the anchors would otherwise wait for the sample's lock until the slices are fetched.
+  std::ignore = serialize_provisional_anchors(context);
   const auto state = context.states.provisional.lock();
   const ProvisionalRows& rows = state->open_rows(context);
   if (!rows.anchored) return nullptr;
@@ -46,10 +59,14 @@ std::shared_ptr<RegionCoreset> select_provisional_coreset(StepContext& context) 
   check_argument(rows.anchored.has_value(), "cannot select a provisional coreset: slice_count={} has row_count=0",
                  context.request.provisional().slice_count());
   if (!rows.coreset)
-    rows.coreset.emplace(context.get_sites(), rows.anchored.value(), context.request.provisional().plan());
+    rows.coreset.emplace(context.get_sites(), rows.anchored.value(), context.request.provisional().plan(),
+                         /*is_provisional=*/true);
   return {state->rows, &*rows.coreset};
 }
 
-void release_provisional_coreset(StepContext& context) { context.states.provisional.lock()->rows.reset(); }
+void release_provisional_coreset(StepContext& context) {
+  context.states.provisional_anchors.lock()->bytes.reset();
+  context.states.provisional.lock()->rows.reset();
+}
 
 }  // namespace coreset

@@ -9,8 +9,9 @@
 namespace coreset {
 namespace {
 
-std::vector<std::size_t> choose_training_rows(std::size_t row_count) {
-  std::vector<std::size_t> indexes(std::min(kMaxTrainingRowCount, row_count));
+std::vector<std::size_t> choose_training_rows(std::size_t row_count, bool is_provisional) {
+  // A provisional model serves fewer rows, and the relay's other slices wait for it.
+  std::vector<std::size_t> indexes(std::min(kMaxTrainingRowCount / (is_provisional ? 2 : 1), row_count));
   for (std::size_t index = 0; index < indexes.size(); ++index) indexes[index] = index * row_count / indexes.size();
   return indexes;
 }
@@ -18,13 +19,14 @@ std::vector<std::size_t> choose_training_rows(std::size_t row_count) {
 }  // namespace
 
 RegionCoreset::RegionCoreset(const RegionSites& sites, const AnchoredReservoir& anchored,
-                             const proto::CoresetPlan& plan)
+                             const proto::CoresetPlan& plan, bool is_provisional)
     : sites_(sites),
       sample_(anchored.sample),
       reservoir_(anchored.reservoir),
       plan_(anchored.selector.freeze_plan(plan)),
-      selection_(anchored.selector.select_rows(plan_, quantizer_)),
-      training_indexes_(choose_training_rows(selection_.rows.size())) {}
+      selection_(is_provisional ? anchored.selector.select_stable_rows(plan_, quantizer_)
+                                : anchored.selector.select_rows(plan_, quantizer_)),
+      training_indexes_(choose_training_rows(selection_.rows.size(), is_provisional)) {}
 
 RegionCoreset::RegionCoreset(const RegionSites& sites, const RegionSample& sample,
                              const proto::RegionHeader& inherited_header, CoresetSelection selection)

@@ -20,12 +20,12 @@ namespace coreset {
 class RegionCoreset {
  public:
   // Selects the rows. The references must outlive the object.
-  RegionCoreset(const RegionSites& sites, const AnchoredReservoir& anchored, const proto::CoresetPlan& plan);
+  RegionCoreset(const RegionSites& sites, const AnchoredReservoir& anchored, const proto::CoresetPlan& plan,
+                bool is_provisional = false);
   // The outcome and the anchor weights of `selection` may lack the cell factors, on which no part depends.
   RegionCoreset(const RegionSites& sites, const RegionSample& sample, const proto::RegionHeader& inherited_header,
                 CoresetSelection selection);
 
-  [[nodiscard]] const RegionSample& get_sample() const { return sample_; }
   [[nodiscard]] const CoresetSelection& get_selection() const { return selection_; }
 
   // Trains the row model on first use, unless the header is inherited.

@@ -237,6 +237,12 @@ PartialSample collect_partial_sample(StepContext& context, std::size_t slice_cou
   return {{state->collector, &state->collector->get_sample()}, std::move(reservoir)};
 }
 
+proto::EncodedAnchors collect_anchors(StepContext& context) {
+  const auto state = context.states.sample.lock();
+  state->run_collector(context, [&](SiteChannel& sites) { return state->collector->collect_first_slices(sites, 0); });
+  return state->collector->get_sample().inputs.anchors.value_or(proto::EncodedAnchors());
+}
+
 std::string handle_sampling(StepContext& context) {
   const proto::SamplingRequest& request = context.request.sampling();
   const auto state = context.states.sample.lock();

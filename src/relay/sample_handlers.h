@@ -20,6 +20,9 @@ struct PartialSample {
 // Fetches only what those slices need. The result must not outlive `context.states`.
 [[nodiscard]] PartialSample collect_partial_sample(StepContext& context, std::size_t slice_count);
 
+// Fetches only the pilot. Returns no anchors if too many of its rows cannot be decoded.
+[[nodiscard]] proto::EncodedAnchors collect_anchors(StepContext& context);
+
 [[nodiscard]] SliceOwner get_slice_owner(const StepContext& context);
 
 }  // namespace coreset

@@ -53,6 +53,7 @@ struct JobStates {
   StepState<struct SampleState> sample{&is_damaged};
   StepState<struct AnchorState> anchors{&is_damaged};
   StepState<struct CoresetState> coreset{&is_damaged};
+  StepState<struct ProvisionalAnchorState> provisional_anchors{&is_damaged};
   StepState<struct ProvisionalState> provisional{&is_damaged};
   StepState<struct RefineState> refine{&is_damaged};
 };

@@ -72,7 +72,7 @@ TEST(PartTransferTest, ProvisionalRowsCrossTheLinkOnceAndChangeNoResult) {
       EXPECT_EQ(job.state(), proto::JOB_STATE_DONE) << job.error_message();
       outcome.result = job.result();
       for (const proto::LinkBytes& link : job.progress().links())
-        outcome.link_bytes += link.step() == "coreset" && !link.is_site_link() ? link.upstream_bytes() : 0;
+        outcome.link_bytes += link.is_site_link() ? 0 : link.upstream_bytes();
     };
     run_cluster(workload, run_client, /*max_message_row_count=*/1500);
     return outcome;

@@ -24,6 +24,8 @@ constexpr std::array kSteps{1.0, 1.189207115002721, 1.4142135623730951, 1.681792
 // The summary's rates, relative to the reservoir's mean rate, are kMinRelativeRate times those powers.
 constexpr double kMinRelativeRate = 0x1p-5;
 constexpr int kRateCount = 36;
+// An anchor's mean cost in a quarter of its rows gives most rows' probabilities within this factor.
+constexpr double kStableRateFactor = 1.04;
 constexpr std::size_t kBlockRowCount = 16384;
 
 // Returns one of the two nearest powers of 2^(1/4), so that a weight takes a few bits. Over `uniform`, the mean is
@@ -273,6 +275,26 @@ CoresetSelection CoresetSelector::select_rows(const proto::CoresetPlan& plan, co
     if (anchor == anchor_count) break;
     selection.anchor_weights.add_factors(static_cast<float>(factor));
     selection.anchor_weights.add_totals(static_cast<float>(factor * weight));
+  }
+  return selection;
+}
+
+CoresetSelection CoresetSelector::select_stable_rows(const proto::CoresetPlan& plan,
+                                                     const RowQuantizer& quantizer) const {
+  const auto select_at_factor = [&](double factor) {
+    proto::CoresetPlan scaled = plan;
+    scaled.set_rate(factor * plan.rate());
+    return select_rows(scaled, quantizer).rows;
+  };
+  const Buffer<SelectedRow> upper_rows = select_at_factor(kStableRateFactor);
+  CoresetSelection selection;
+  for (auto upper = upper_rows.begin(); SelectedRow row : select_at_factor(1 / kStableRateFactor)) {
+    while (upper != upper_rows.end() && upper->reservoir_index < row.reservoir_index) ++upper;
+    if (upper == upper_rows.end() || upper->reservoir_index != row.reservoir_index ||
+        upper->precision.step_exponent != row.precision.step_exponent || upper->is_priority != row.is_priority)
+      continue;
+    row.weight = 1;
+    selection.rows.push_back(row);
   }
   return selection;
 }

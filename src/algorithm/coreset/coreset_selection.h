@@ -60,6 +60,11 @@ class CoresetSelector {
   // Likewise for the plan of `header`.
   [[nodiscard]] CoresetSelection select_rows(const proto::RegionHeader& header, bool should_list_rows) const;
 
+  // For a provisional `plan`. Returns only the rows that similar plans select with the same precision, each of weight
+  // 1, and no totals.
+  [[nodiscard]] CoresetSelection select_stable_rows(const proto::CoresetPlan& plan,
+                                                    const RowQuantizer& quantizer) const;
+
   // Returns each cell's weight of the rows that are certain to be in the reservoir, but not to be selected by `plan`.
   [[nodiscard]] std::vector<double> sum_subsampled_weights(const proto::CoresetPlan& plan,
                                                            std::size_t cell_count) const;

@@ -102,6 +102,24 @@ TEST_F(CoresetSelectionTest, SelectionDeliversThePlannedRowsNoiseAndWeight) {
   EXPECT_NEAR(std::reduce(weights.begin(), weights.end()) / weights.size() / kRowWeight, 1, 1e-6);
 }
 
+TEST_F(CoresetSelectionTest, StableRowsAreMostRowsOfEverySimilarPlan) {
+  compute_anchors();
+  std::ignore = select_rows();
+  const RowQuantizer quantizer(kDimension, 0);
+  const CoresetSelection stable = selector->select_stable_rows(coreset_plan, quantizer);
+
+  for (const double rate_factor : {0.97, 1.0, 1.03}) {
+    proto::CoresetPlan similar_plan = coreset_plan;
+    similar_plan.set_rate(rate_factor * coreset_plan.rate());
+    const CoresetSelection selection = selector->select_rows(similar_plan, quantizer);
+    const auto get_key = [](const SelectedRow& row) {
+      return std::pair(row.reservoir_index, row.precision.step_exponent);
+    };
+    EXPECT_TRUE(std::ranges::includes(selection.rows, stable.rows, {}, get_key, get_key)) << rate_factor;
+    EXPECT_GT(static_cast<double>(stable.rows.size()), 0.85 * static_cast<double>(selection.rows.size()));
+  }
+}
+
 TEST_F(CoresetSelectionTest, FrozenPlanSelectsEachRowAloneAndMatchesTheNewWeights) {
   compute_anchors();
   const CoresetSelection expected = select_rows();

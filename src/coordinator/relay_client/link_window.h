@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <condition_variable>
 #include <cstddef>
 #include <cstdint>
@@ -40,6 +41,8 @@ class LinkWindow {
   [[nodiscard]] std::uint64_t get_inline_limit() const;
   // Returns the first range of one of several concurrent payloads. Together they fill the link until the reads arrive.
   [[nodiscard]] std::uint64_t get_first_range_bytes() const;
+  // In bytes per millisecond. Before the first ranges, it may be far below that of a fast link.
+  [[nodiscard]] double get_link_rate() const { return std::ranges::max(state_.lock()->link_rates); }
   // Records a call that carried `size_bytes` outside the window. `duration` excludes the handler.
   void record_inline_call(std::uint64_t size_bytes, Milliseconds duration);
   // Records that a connection broke during a call. Calls shrink until they fit between such failures.

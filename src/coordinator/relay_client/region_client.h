@@ -38,6 +38,9 @@ class RegionClient {
   // Records that a previous coordinator process delivered the current log.
   void assume_log_delivered();
 
+  // See LinkWindow::get_link_rate.
+  [[nodiscard]] double get_download_rate() const { return download_window_.get_link_rate(); }
+
   // Evaluates `operation` on the first `log_size` entries and returns the payload. Requests, entries and
   // payloads may have any size. Among requests of equal `priority`, the lowest `sequence_number` gets the link first.
   // Throws as JobRunner's methods do.

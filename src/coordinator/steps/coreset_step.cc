@@ -203,6 +203,7 @@ proto::RegionHeader CoresetTransfer::fetch_header(std::size_t region) const {
         header = parse_message<proto::RegionHeader>(call_relay(&proto::RelayRequest::mutable_header));
         return;
       }
+      if (const auto& wait_for_anchors = request_.regions[region].wait_for_anchors) anchors = wait_for_anchors();
       if (download.has_provisional_rows)
         anchors = load_provisional_anchors(operation_.dependencies.context, download.client.get_region().name());
       if (!anchors)

@@ -27,6 +27,8 @@ struct RegionCoresetRequest {
   const proto::RegionHeader* inherited_header = nullptr;
   // The predictions of the region's anchors.
   const proto::EncodedAnchors* initial_centers = nullptr;
+  // If set, it waits for a download of the anchors that has already begun.
+  std::function<proto::EncodedAnchors()> wait_for_anchors;
 };
 
 class CoresetTransfer;

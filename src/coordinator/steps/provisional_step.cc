@@ -1,6 +1,7 @@
 #include "coordinator/steps/provisional_step.h"
 
 #include <algorithm>
+#include <boost/scope/scope_exit.hpp>
 #include <cmath>
 #include <numeric>
 #include <ranges>
@@ -12,11 +13,13 @@ namespace coreset {
 namespace {
 
 // A relay fetches the other slices and trains the final row model in about this share of a thin link's time.
-constexpr double kPreferredShare = 0.26;
-// The byte budget's margin covers this share of the coreset, even if the final plan can use none of its rows.
-constexpr double kMaxShare = 0.27;
+constexpr double kPreferredShare = 0.29;
+// The byte budget's margin covers the stable rows of this share, even if the final plan can use none of its rows.
+constexpr double kMaxShare = 0.3;
 // Of a region's reservoir, in requests for parts. A smaller one is fetched within the added round trip.
 constexpr double kMinBatchCount = 8;
+// 200 Mbit/s. A faster link carries the rows in less time than their second encoding takes.
+constexpr double kMaxBytesPerMs = 25'000;
 // A row's attributes cross the link twice, which must be small beside its values.
 constexpr std::size_t kMinDimension = 64;
 
@@ -42,13 +45,53 @@ std::vector<double> list_first_shares(const JobPlan& plan, const RegionClients& 
     shares.push_back(sum_weights(choose_first_slices(slices.summaries)) / sum_weights(slices.summaries));
     first_row_count += shares.back() * row_count;
     total_row_count += row_count;
-    has_long_transfer |=
-        !region->get_region().is_local() && row_count >= kMinBatchCount * static_cast<double>(plan.part_row_count);
+    has_long_transfer |= !region->get_region().is_local() && region->get_download_rate() <= kMaxBytesPerMs &&
+                         row_count >= kMinBatchCount * static_cast<double>(plan.part_row_count);
   }
   const bool is_useful =
       has_long_transfer && plan.dimension >= kMinDimension && first_row_count <= kMaxShare * total_row_count;
   return is_useful ? shares : std::vector<double>();
 }
+
+// Downloads the anchors of each region without a stored provisional header, while the relays fetch their first slices.
+class AnchorDownloads {
+ public:
+  AnchorDownloads(JobOperation& operation, std::size_t region_count)
+      : operation_(operation), downloads_(region_count) {}
+  AnchorDownloads(const AnchorDownloads&) = delete;
+  AnchorDownloads& operator=(const AnchorDownloads&) = delete;
+  ~AnchorDownloads() {
+    for (const Download& download : downloads_) {
+      if (download.task.valid()) download.task.wait();
+    }
+  }
+
+  // The result refers to this object.
+  std::function<proto::EncodedAnchors()> start_download(std::size_t region, RegionClient& client) {
+    if (RegionKeys::load_keys(operation_.dependencies.context, kProvisionalAttempt, client.get_region().name()))
+      return {};
+    Download& download = downloads_[region];
+    download.task = operation_.dependencies.runtime.start_task([this, &download, &client] {
+      proto::RelayRequest request;
+      request.mutable_provisional();
+      request.mutable_anchor_points();
+      operation_.run_task([&] { download.payload = client.call_relay("sample", request, client.get_log_size()); });
+    });
+    return [&download] {
+      download.task.get();
+      return parse_message<proto::EncodedAnchors>(download.payload);
+    };
+  }
+
+ private:
+  struct Download {
+    std::shared_future<void> task;
+    std::string payload;
+  };
+
+  JobOperation& operation_;
+  std::vector<Download> downloads_;
+};
 
 }  // namespace
 
@@ -59,9 +102,12 @@ std::unique_ptr<CoresetTransfer> start_provisional_transfer(JobOperation& operat
   const std::vector<double> shares = list_first_shares(request.plan, regions, inputs);
   // Earlier jobs usually have most rows of all slices.
   if (shares.empty() || !operation.dependencies.context.open_cached_jobs().empty()) return nullptr;
-  for (const RegionSlices& slices : inputs.slices) {
-    request.regions.push_back({.slices = {std::from_range, choose_first_slices(slices.summaries)},
-                               .initial_centers = &inputs.anchor_predictions});
+  AnchorDownloads anchors(operation, regions.size());
+  boost::scope::scope_exit stop_downloads([&] { operation.stop_tasks(); });
+  for (std::size_t region = 0; region < regions.size(); ++region) {
+    request.regions.push_back({.slices = {std::from_range, choose_first_slices(inputs.slices[region].summaries)},
+                               .initial_centers = &inputs.anchor_predictions,
+                               .wait_for_anchors = anchors.start_download(region, *regions[region])});
   }
 
   const auto make_request = [&](std::size_t region) {
@@ -72,6 +118,7 @@ std::unique_ptr<CoresetTransfer> start_provisional_transfer(JobOperation& operat
   };
   const std::vector summaries(std::from_range, call_regions(operation, regions, "sample", "", make_request) |
                                                    std::views::transform(parse_message<proto::AnchorSummary>));
+  stop_downloads.set_active(false);
   if (std::ranges::any_of(summaries, [](const proto::AnchorSummary& summary) { return summary.cost() == 0; }))
     return nullptr;
 
