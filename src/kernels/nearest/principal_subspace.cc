@@ -26,7 +26,8 @@ void multiply_tile(MatrixView rows, const Float32Panels& panels, MutableMatrixVi
 
 Matrix multiply_matrix(MatrixView rows, const Float32Panels& panels) {
   Matrix products(rows.row_count, panels.vector_count);
-  run_parallel_blocks(rows.row_count, kTileRowCount, [&](std::size_t begin, std::size_t end) {
+  // There are only about a hundred rows, and whole tiles would occupy few threads.
+  run_parallel_blocks(rows.row_count, kTileRowCount / 4, [&](std::size_t begin, std::size_t end) {
     Matrix tile(kTileRowCount, pad_to_multiple(panels.vector_count, kPanelSize));
     multiply_tile(rows.slice_rows(begin, end - begin), panels, tile.get_mutable_view());
     for (std::size_t row = begin; row < end; ++row)
