@@ -18,9 +18,10 @@ namespace coreset {
 namespace {
 
 constexpr std::size_t kBlockRowCount = 4096;
-// A round reads all rows, however few candidates it has. So from this k on, the first ones add a fraction of the
-// centers.
-constexpr std::size_t kMinBatchedK = 2048;
+// From this k on, seeding takes a quarter of the solver's time, and relocation repairs what fewer candidates lose. At
+// k = 600 and 1,000, separated clusters would lose 0.2%.
+constexpr std::size_t kMinLargeK = 2048;
+// A round reads all rows, however few candidates it has. So at a large k, the first ones add this fraction of k.
 constexpr std::size_t kMinGrowthDivisor = 32;
 
 // A candidate would lower the cost of `row` to `cost`.
@@ -54,13 +55,15 @@ class GreedySeeding {
   }
 
   void add_centers(std::size_t trial_count) {
-    const std::size_t min_growth = k_ < kMinBatchedK ? 1 : k_ / kMinGrowthDivisor;
+    const bool is_large = k_ >= kMinLargeK;
+    const std::size_t min_growth = is_large ? k_ / kMinGrowthDivisor : 1;
     while (center_rows_.size() < k_) {
       // Later rounds repair the choices of early ones, so the last rounds are the smallest relative to the total.
       const std::size_t center_count = center_rows_.size();
       const std::size_t growth = center_count * 4 < k_ ? std::max(center_count, min_growth) : (center_count + 2) / 3;
       const std::size_t quota = std::min(growth, k_ - center_count);
-      const std::vector<std::size_t> candidates = draw_rows(quota * trial_count);
+      const std::size_t extra_count = quota * (trial_count - 1);
+      const std::vector<std::size_t> candidates = draw_rows(quota + (is_large ? (extra_count + 1) / 2 : extra_count));
       if (candidates.empty()) return;
       select_candidates(candidates, find_improvements(candidates), quota);
       if (center_rows_.size() == center_count) return;
