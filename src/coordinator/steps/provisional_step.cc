@@ -6,6 +6,7 @@
 #include <numeric>
 #include <ranges>
 #include <tuple>
+#include <utility>
 
 #include "base/message.h"
 
@@ -56,41 +57,33 @@ std::vector<double> list_first_shares(const JobPlan& plan, const RegionClients& 
 // Downloads the anchors of each region without a stored provisional header, while the relays fetch their first slices.
 class AnchorDownloads {
  public:
-  AnchorDownloads(JobOperation& operation, std::size_t region_count)
-      : operation_(operation), downloads_(region_count) {}
+  explicit AnchorDownloads(JobOperation& operation) : operation_(operation) {}
   AnchorDownloads(const AnchorDownloads&) = delete;
   AnchorDownloads& operator=(const AnchorDownloads&) = delete;
   ~AnchorDownloads() {
-    for (const Download& download : downloads_) {
-      if (download.task.valid()) download.task.wait();
-    }
+    for (const std::shared_future<void>& task : tasks_) task.wait();
   }
 
-  // The result refers to this object.
-  std::function<proto::EncodedAnchors()> start_download(std::size_t region, RegionClient& client) {
+  // The result may outlive this object, and be called once.
+  std::function<proto::EncodedAnchors()> start_download(RegionClient& client) {
     if (RegionKeys::load_keys(operation_.dependencies.context, kProvisionalAttempt, client.get_region().name()))
       return {};
-    Download& download = downloads_[region];
-    download.task = operation_.dependencies.runtime.start_task([this, &download, &client] {
+    const auto payload = std::make_shared<std::string>();
+    tasks_.push_back(operation_.dependencies.runtime.start_task([this, payload, &client] {
       proto::RelayRequest request;
       request.mutable_provisional();
       request.mutable_anchor_points();
-      operation_.run_task([&] { download.payload = client.call_relay("sample", request, client.get_log_size()); });
-    });
-    return [&download] {
-      download.task.get();
-      return parse_message<proto::EncodedAnchors>(download.payload);
+      operation_.run_task([&] { *payload = client.call_relay("sample", request, client.get_log_size()); });
+    }));
+    return [task = tasks_.back(), payload] {
+      task.get();
+      return parse_message<proto::EncodedAnchors>(std::exchange(*payload, {}));
     };
   }
 
  private:
-  struct Download {
-    std::shared_future<void> task;
-    std::string payload;
-  };
-
   JobOperation& operation_;
-  std::vector<Download> downloads_;
+  std::vector<std::shared_future<void>> tasks_;
 };
 
 }  // namespace
@@ -102,12 +95,12 @@ std::unique_ptr<CoresetTransfer> start_provisional_transfer(JobOperation& operat
   const std::vector<double> shares = list_first_shares(request.plan, regions, inputs);
   // Earlier jobs usually have most rows of all slices.
   if (shares.empty() || !operation.dependencies.context.open_cached_jobs().empty()) return nullptr;
-  AnchorDownloads anchors(operation, regions.size());
+  AnchorDownloads anchors(operation);
   boost::scope::scope_exit stop_downloads([&] { operation.stop_tasks(); });
   for (std::size_t region = 0; region < regions.size(); ++region) {
     request.regions.push_back({.slices = {std::from_range, choose_first_slices(inputs.slices[region].summaries)},
                                .initial_centers = &inputs.anchor_predictions,
-                               .wait_for_anchors = anchors.start_download(region, *regions[region])});
+                               .wait_for_anchors = anchors.start_download(*regions[region])});
   }
 
   const auto make_request = [&](std::size_t region) {
@@ -133,7 +126,9 @@ std::unique_ptr<CoresetTransfer> start_provisional_transfer(JobOperation& operat
   }
   auto transfer = std::make_unique<CoresetTransfer>(operation, regions, decoded_parts, std::move(request));
   // The links are idle until the first rows are encoded, so the other slices must not take the relays' cores yet.
-  for (std::size_t region = 0; region < regions.size(); ++region) std::ignore = transfer->get_keys(region);
+  // A local region's header shows that time best, because it does not queue behind those rows.
+  const auto is_local = [](const auto& client) { return client->get_region().is_local(); };
+  std::ignore = transfer->get_keys((std::ranges::find_if(regions, is_local) - regions.begin()) % regions.size());
   return transfer;
 }
 
