@@ -23,7 +23,6 @@ struct Schedule {
 constexpr Schedule kNightSchedule{.night_count = 3, .window_day_count = 3, .purge_night = 2};
 // Two nights add a sixth of the window, which a plan outlasts. The last purged job is deleted on the last night.
 constexpr Schedule kChainSchedule{.night_count = 7, .window_day_count = 12, .purge_night = 3, .is_chain = true};
-// A new day is small enough for the search from scratch to begin without it.
 constexpr Schedule kLongChainSchedule{.night_count = 7, .window_day_count = 20, .purge_night = 3, .is_chain = true};
 constexpr int kChainRerunNight = 2;
 constexpr std::uint64_t kMaxSwitchCount = 6'000'000;
