@@ -90,7 +90,6 @@ void CoresetTransfer::prefetch_batches(JobOperation& operation, const RegionClie
                                        DecodedParts& decoded_parts, CoresetRequest request) {
   const CoresetTransfer transfer(operation, regions, decoded_parts, std::move(request), /*should_download=*/false);
   for (const auto [region, download] : std::views::enumerate(transfer.downloads_)) {
-    if (download.client.get_region().is_local()) continue;
     for (std::size_t index = 0; index < std::min(kStreamCount, download.batches.size()); ++index)
       prefetch_parts(transfer.plan_fetch(download.batches[index]), transfer.find_cached_parts(region, index));
   }

@@ -66,7 +66,7 @@ class CoresetTransfer final : public CoresetSampler {
   // Stops the operation if downloads are still running, and waits for them.
   ~CoresetTransfer() override;
 
-  // Asks the remote relays for the first batches of an inherited coreset while they collect their reservoirs, which
+  // Asks the relays for the first batches of an inherited coreset while they collect their reservoirs, which
   // saves a later transfer of `request` a round trip. No part depends on the stratum factors, so it may lack them.
   static void prefetch_batches(JobOperation& operation, const RegionClients& regions, DecodedParts& decoded_parts,
                                CoresetRequest request);
