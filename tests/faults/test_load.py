@@ -233,21 +233,24 @@ def test_full_disk_is_reported_and_deleting_a_job_frees_its_space(small_disk):
         assert service.api.call("GET", f"/v1/jobs/{job_ids[2]}/coreset_points.npy").status == 200
 
 
-def test_ingest_holds_no_connection_while_it_reads_rows(service, tmp_path):
-    """More sites may ingest at once than the coordinator has connections."""
+def test_ingests_of_a_site_hold_at_most_one_connection_while_they_read_rows(service, tmp_path):
+    """The coordinator has room for one idle connection of each site, however many of its commands are running."""
     subprocess.run(
         build_command("generate", on_read=True, sites=1, rows=10**9, output_directory=tmp_path / "input"), check=True
     )
     (rows_path,) = (tmp_path / "input").rglob("rows.synthetic")
-    index_paths = set(tmp_path.rglob("*.index"))
-    command = build_command("ingest", rows_path, config=service.cluster.config_path, site=SITES[0], dataset="other")
-    with subprocess.Popen(command) as ingest:
-        try:
-            wait_until(lambda: set(tmp_path.rglob("*.index")) - index_paths, "the first segment")
+    targets = []
+    with ExitStack() as stack:
+        for dataset in ("first", "second", "third"):
+            index_paths = set(tmp_path.rglob("*.index"))
+            command = build_command(
+                "ingest", rows_path, config=service.cluster.config_path, site=SITES[0], dataset=dataset
+            )
+            ingest = stack.enter_context(subprocess.Popen(command))
+            stack.callback(ingest.kill)
+            wait_until(lambda paths=index_paths: set(tmp_path.rglob("*.index")) - paths, "the first segment")
             ingest.send_signal(signal.SIGSTOP)
             os.waitpid(ingest.pid, os.WUNTRACED)
-            targets = [os.readlink(path) for path in Path(f"/proc/{ingest.pid}/fd").iterdir() if int(path.name) > 2]
-        finally:
-            ingest.kill()
+            targets += [os.readlink(path) for path in Path(f"/proc/{ingest.pid}/fd").iterdir() if int(path.name) > 2]
     assert targets
-    assert [target for target in targets if target.startswith("socket:")] == []
+    assert len([target for target in targets if target.startswith("socket:")]) <= 1

@@ -1,6 +1,6 @@
 # Remainders of the fixes of appends, gaps and late rows
 
-**Found by** an independent test of those fixes. They are fixed in [3220](../segments/3220-shared-day-counted-as-late-rows.md), [3221](3221-failed-retry-voided-a-partial-refusal.md) and [3222](3222-changed-steps-were-taken-for-gaps.md).
+**Found by** an independent test of those fixes. They are fixed in [3220](../segments/3220-shared-day-counted-as-late-rows.md) and [3221](3221-failed-retry-voided-a-partial-refusal.md), except for the gaps of [3222](3222-changed-steps-were-taken-for-gaps.md).
 
 | Symptom | Cause | Test |
 |---|---|---|

@@ -299,7 +299,8 @@
 | [3080](3080-keyed-retry-undid-a-correction.md) | A keyed retry undid a correction that had changed nothing at its site |
 | [3081](3081-open-remainders-of-appends-gaps-and-late-rows.md) | Remainders of the fixes of appends, gaps and late rows |
 | [3221](3221-failed-retry-voided-a-partial-refusal.md) | A failed retry voided the refusal of an append |
-| [3222](3222-changed-steps-were-taken-for-gaps.md) | Changed steps and half-years were taken for gaps |
+| [3222](3222-changed-steps-were-taken-for-gaps.md) | Open: changed steps and half-years are taken for gaps |
 | [3223](3223-excluded-neighbor-hid-a-lost-return.md) | An excluded neighbor hid a site's lost return |
 | [3224](3224-before-dropped-january-of-one-command.md) | `--before` dropped the newest days of names without a year |
 | [3226](3226-lost-replacement-without-an-adopted-object.md) | A lost replacement without an adopted object removed nothing |
+| [3103](3103-power-loss-restored-a-relays-unlinked-rows.md) | A power loss restored rows that a relay had written after confirming their purge |

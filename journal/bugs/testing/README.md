@@ -16,3 +16,4 @@
 | [3101](3101-audit-deleted-a-dataset-that-never-existed.md) | The fleet audit waited for the deletion of a dataset that never existed |
 | [3102](3102-overlapping-notifications-in-the-log.md) | The log did not pair the two lines of overlapping notifications |
 | [3227](3227-more-tests-of-open-bugs.md) | More tests of open bugs |
+| [3104](3104-erasure-search-missed-moving-rows.md) | The erasure search could miss rows that moved between files |

@@ -24,11 +24,8 @@ constexpr std::size_t kMaxCounterDigitCount = 3;
 constexpr int kWeekDayCount = 7;
 // A weekday is closed if another one has this many times as many partitions.
 constexpr int kOpenWeekdayRatio = 4;
-constexpr int kHalfYearCount = 2;
 constexpr int kQuarterCount = 4;
 constexpr int kMonthCount = 12;
-constexpr int kMinMonthDayCount = 28;
-constexpr int kMaxMonthDayCount = 31;
 // Only some years have a week 53.
 constexpr int kWeekCount = 52;
 // The periods on each side of a gap that give its step, if the whole sequence has none.
@@ -40,7 +37,7 @@ struct Period {
   // Parts of `name`: the year, the month and the day; the year and the counter; or the counter.
   std::vector<std::string_view> fields;
   int number = 0;
-  // Positive if `number` counts half-years, quarters, months or weeks across years.
+  // Positive if `number` counts quarters, months or weeks across years.
   int count_per_year = 0;
 
   [[nodiscard]] bool is_day() const { return fields.size() > 2; }
@@ -156,41 +153,6 @@ std::optional<std::string> find_skipped_period(std::span<const Period> periods, 
   return std::nullopt;
 }
 
-// Returns the count of leading steps that are whole weeks or months between days, or whole quarters between months.
-// Returns 0 unless two of them are one such unit, since a single one may be a gap.
-std::size_t count_coarse_steps(std::span<const Period> periods) {
-  // The least and the greatest step of each unit.
-  std::vector<std::pair<int, int>> units;
-  if (periods.front().is_day()) units = {{kWeekDayCount, kWeekDayCount}, {kMinMonthDayCount, kMaxMonthDayCount}};
-  if (periods.front().count_per_year == kMonthCount)
-    units = {{kMonthCount / kQuarterCount, kMonthCount / kQuarterCount}};
-  for (const auto& [min_step, max_step] : units) {
-    std::size_t step_count = 0;
-    std::size_t unit_step_count = 0;
-    for (const auto& [previous, next] : periods | std::views::pairwise) {
-      const int step = next.number - previous.number;
-      const bool is_unit = step >= min_step && step <= max_step;
-      if (!is_unit && (min_step != max_step || step % min_step != 0)) break;
-      ++step_count;
-      unit_step_count += is_unit ? 1 : 0;
-    }
-    if (unit_step_count > 1) return step_count;
-  }
-  return 0;
-}
-
-// Numbers the periods as half-years if they could be months, but none follows February.
-void renumber_half_years(std::span<Period> periods) {
-  const auto is_half_year = [](const Period& period) {
-    return period.count_per_year == kMonthCount && period.number % kMonthCount < kHalfYearCount;
-  };
-  if (!std::ranges::all_of(periods, is_half_year)) return;
-  for (Period& period : periods) {
-    period.number = period.number / kMonthCount * kHalfYearCount + period.number % kMonthCount;
-    period.count_per_year = kHalfYearCount;
-  }
-}
-
 }  // namespace
 
 std::optional<std::string> find_skipped_name(std::span<const std::string_view> names, std::string_view first,
@@ -208,15 +170,7 @@ std::optional<std::string> find_skipped_name(std::span<const std::string_view> n
   for (std::vector<Period>& periods : sequences | std::views::values) {
     std::ranges::stable_sort(periods, {}, &Period::number);
     periods.erase(std::ranges::unique(periods, {}, &Period::number).begin(), periods.end());
-    // The sequence across years has all of these, and more steps to judge them by.
-    const auto has_period_of_year = [](const Period& period) { return parse_period_of_year(period).has_value(); };
-    if (periods.front().count_per_year == 0 && std::ranges::all_of(periods, has_period_of_year)) continue;
-    renumber_half_years(periods);
-    // The names may have changed to a shorter step.
-    const std::size_t step_count = count_coarse_steps(periods);
-    for (const std::span part : {std::span(periods).first(step_count + 1), std::span(periods).subspan(step_count)}) {
-      if (std::optional<std::string> name = find_skipped_period(part, first, last)) return name;
-    }
+    if (std::optional<std::string> name = find_skipped_period(periods, first, last)) return name;
   }
   return std::nullopt;
 }
