@@ -4,6 +4,7 @@
 #include <functional>
 #include <numeric>
 #include <ranges>
+#include <type_traits>
 #include <utility>
 
 #include "base/error.h"
@@ -28,13 +29,16 @@ constexpr std::size_t kPrefetchRowCount = 3;
 // A row's label and alternatives.
 using Candidates = std::array<std::uint32_t, 1 + std::tuple_size_v<Alternatives>>;
 
-template <typename T>
-void permute_values(std::span<const std::uint32_t> order, Buffer<T>& values) {
-  Buffer<T> permuted(values.size());
+// Sets get_value(index) to the previous get_value(order[index]).
+template <typename GetValue>
+void permute_values(std::span<const std::uint32_t> order, const GetValue& get_value) {
+  Buffer<std::remove_reference_t<decltype(get_value(0))>> permuted(order.size());
   run_parallel_blocks(order.size(), 8 * kBlockRowCount, [&](std::size_t begin, std::size_t end) {
-    for (std::size_t index = begin; index < end; ++index) permuted[index] = values[order[index]];
+    for (std::size_t index = begin; index < end; ++index) permuted[index] = get_value(order[index]);
   });
-  values = std::move(permuted);
+  run_parallel_blocks(order.size(), 8 * kBlockRowCount, [&](std::size_t begin, std::size_t end) {
+    for (std::size_t index = begin; index < end; ++index) get_value(index) = permuted[index];
+  });
 }
 
 }  // namespace
@@ -171,10 +175,12 @@ std::vector<std::uint32_t> NearestCenterTracker::order_rows(std::size_t center_c
 
 std::vector<std::uint32_t> NearestCenterTracker::sort_rows() {
   std::vector<std::uint32_t> order = order_rows(index_.value().get_centers().get_count());
-  permute_values(order, assignment_.labels);
-  permute_values(order, assignment_.costs);
-  permute_values(order, alternatives_);
-  permute_values(order, second_costs_);
+  permute_values(order, [&](std::size_t row) -> std::uint32_t& { return assignment_.labels[row]; });
+  permute_values(order, [&](std::size_t row) -> float& { return assignment_.costs[row]; });
+  permute_values(order, [&](std::size_t row) -> float& { return second_costs_[row]; });
+  // One rank at a time needs a seventh of the memory.
+  for (std::size_t rank = 0; rank < std::tuple_size_v<Alternatives>; ++rank)
+    permute_values(order, [&](std::size_t row) -> std::uint32_t& { return alternatives_[row][rank]; });
   sorted_points_ = std::make_shared<const RowSubset>(points_, order);
   points_ = sorted_points_->get_view();
   row_order_.resize(order.size());
