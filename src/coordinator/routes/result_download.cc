@@ -1,9 +1,13 @@
 #include "coordinator/routes/result_download.h"
 
 #include <deque>
+#include <functional>
 #include <future>
+#include <map>
+#include <tuple>
 
 #include "base/bytes.h"
+#include "base/guarded.h"
 #include "base/matrix_operations.h"
 #include "base/weak_cache.h"
 #include "coordinator/results/job_blobs.h"
@@ -20,9 +24,39 @@ namespace {
 // One part is sent while the others are decoded.
 constexpr std::size_t kPipelinedPartCount = 3;
 
-struct StoredCoreset {
-  explicit StoredCoreset(JobBlobs job_blobs) : blobs(std::move(job_blobs)), reader(open_result(blobs)) {}
+// By job, the part at which a download last failed. A response cannot report an error after its header, so the client
+// sees a closed connection and retries. That request decodes the part before its header.
+Guarded<std::map<std::string, std::size_t>>& get_failed_parts() {
+  static Guarded<std::map<std::string, std::size_t>> failed_parts;
+  return failed_parts;
+}
 
+struct StoredCoreset {
+  StoredCoreset(std::shared_ptr<JobStore> store, const std::string& coreset_job_id)
+      : job_id(coreset_job_id), blobs(std::move(store), job_id), reader(open_result(blobs)) {}
+
+  // Calls `decode`, a method of the reader, and records a failure.
+  auto decode_part(auto decode, std::size_t part_index) const {
+    try {
+      return std::invoke(decode, *reader, part_index);
+    } catch (const Error&) {
+      get_failed_parts().lock()->insert_or_assign(job_id, part_index);
+      throw;
+    }
+  }
+
+  // Throws the error of the part at which a download last failed, unless that part is now intact.
+  void check_failed_part() const {
+    auto failed_parts = get_failed_parts().lock();
+    const auto entry = failed_parts->find(job_id);
+    if (entry == failed_parts->end()) return;
+    const std::size_t part_index = entry->second;
+    failed_parts.unlock();
+    if (part_index < reader->get_part_count()) std::ignore = reader->decode_part(part_index);
+    get_failed_parts().lock()->erase(job_id);
+  }
+
+  std::string job_id;
   JobBlobs blobs;
   std::unique_ptr<const ResultReader> reader;
 };
@@ -31,17 +65,19 @@ struct StoredCoreset {
 std::shared_ptr<const StoredCoreset> open_coreset(const std::shared_ptr<JobStore>& store, const std::string& job_id) {
   static WeakCache<std::pair<const JobStore*, std::string>, StoredCoreset> open_coresets;
   return open_coresets.share_value({store.get(), job_id},
-                                   [&] { return std::make_shared<StoredCoreset>(JobBlobs(store, job_id)); });
+                                   [&] { return std::make_shared<StoredCoreset>(store, job_id); });
 }
 
-void write_points(const ResultReader& reader, std::span<const double> origin, bool is_float64, const BodySink& sink) {
+void write_points(const StoredCoreset& coreset, std::span<const double> origin, bool is_float64, const BodySink& sink) {
+  const ResultReader& reader = *coreset.reader;
   // If the sink throws, each future's destructor waits for its task.
   std::deque<std::future<PartVisitor>> parts;
   for (std::size_t next_index = 0; next_index < reader.get_part_count() || !parts.empty(); parts.pop_front()) {
     for (; next_index < reader.get_part_count() && parts.size() < kPipelinedPartCount; ++next_index) {
       // Deferred only at the host's limit on threads.
-      parts.push_back(
-          std::async(std::launch::async | std::launch::deferred, &ResultReader::decode_part, &reader, next_index));
+      parts.push_back(std::async(std::launch::async | std::launch::deferred, [&coreset, next_index] {
+        return coreset.decode_part(&ResultReader::decode_part, next_index);
+      }));
     }
     parts.front().get()([&](MatrixView rows) {
       if (origin.empty()) return sink(view_bytes(rows.get_values()));
@@ -75,6 +111,7 @@ HttpResponse make_download_response(std::shared_ptr<JobStore> store, const proto
     return response;
   }
   const auto coreset = open_coreset(store, result.coreset_job_id().empty() ? job_id : result.coreset_job_id());
+  coreset->check_failed_part();
   const std::uint64_t row_count = coreset->reader->get_row_count();
   const bool is_weights = array == ResultArray::kWeights;
   const bool is_float64 = result.has_float64_coreset() && !transform.origin.empty();
@@ -90,9 +127,9 @@ HttpResponse make_download_response(std::shared_ptr<JobStore> store, const proto
     sink(header);
     if (is_weights) {
       for (std::size_t index = 0; index < coreset->reader->get_part_count(); ++index)
-        sink(view_bytes(coreset->reader->decode_weights(index)));
+        sink(view_bytes(coreset->decode_part(&ResultReader::decode_weights, index)));
     } else {
-      write_points(*coreset->reader, origin, is_float64, sink);
+      write_points(*coreset, origin, is_float64, sink);
     }
   };
   return response;
