@@ -3,16 +3,19 @@
 import http.client
 import json
 import sqlite3
+import threading
 from collections.abc import Iterator
-from contextlib import closing
+from contextlib import closing, contextmanager
 from pathlib import Path
 
 import numpy as np
 import pytest
 from deployment import Deployment
+from pausing_proxy import run_pausing_proxy
 
 import coreset
 from harness.commands import CommandError, run_command
+from polling import wait_until
 
 DATA_LOSS_EXIT_STATUS = 9
 
@@ -65,3 +68,60 @@ def test_download_of_a_damaged_part_reports_data_loss_until_it_is_repaired(
     assert np.array_equal(client.fetch_centers(job_id), expected.centers)
     invert_checksums(deployment, job_id, key_pattern)
     assert np.array_equal(client.fetch_output(job_id).coreset_points, expected.coreset_points)
+
+
+@contextmanager
+def pause_at_first_checkpoint(deployment: Deployment, done_job_id: str) -> Iterator[threading.Event]:
+    """Pauses the traffic to the relay, and sets the event, once another job has a checkpoint.
+
+    Leaving the context kills and restarts the coordinator.
+    """
+    is_paused, is_killed = threading.Event(), threading.Event()
+
+    def wait_before_forwarding(is_request: bool) -> None:
+        statement = "SELECT 1 FROM blobs WHERE job_id <> ? AND key IN ('measure/0', 'sample/0')"
+        with closing(sqlite3.connect(deployment.directory / "jobs.sqlite", timeout=60)) as store:
+            if not is_request or not store.execute(statement, (done_job_id,)).fetchall():
+                return
+        is_paused.set()
+        is_killed.wait()
+        raise ConnectionError
+
+    config, address = deployment.config_path.read_text(), deployment.get_address("relay")
+    with run_pausing_proxy(address, wait_before_forwarding) as proxy_address:
+        try:
+            deployment.config_path.write_text(config.replace(f'"{address}"', f'"{proxy_address}"'))
+            deployment.restart_nodes("main")
+            yield is_paused
+        finally:
+            process = deployment.processes.pop("main")
+            process.kill()
+            process.wait()
+            is_killed.set()
+    deployment.config_path.write_text(config)
+    deployment.restart_nodes("main")
+
+
+@pytest.mark.parametrize("key_pattern", ["plan", "coreset/*/header/*"])
+@pytest.mark.parametrize(("was_damaged", "is_damaged"), [(False, True), (True, False), (True, True)])
+def test_resumed_job_reports_data_loss_only_if_the_damage_of_its_inherited_plan_has_changed(
+    deployment: Deployment, key_pattern: str, was_damaged: bool, is_damaged: bool
+) -> None:
+    client = deployment.create_client()
+    source_job_id = client.wait_for_job(client.submit_job(4)["job_id"])["job_id"]
+    deployment.ingest_rows("b", generate_rows(1, 5_000), partition="new")
+    if was_damaged:
+        invert_checksums(deployment, source_job_id, key_pattern)
+
+    with pause_at_first_checkpoint(deployment, source_job_id) as is_paused:
+        job_id = client.submit_job(4, warm_start_job_id=source_job_id)["job_id"]
+        wait_until(is_paused.is_set)
+        if is_damaged != was_damaged:
+            invert_checksums(deployment, source_job_id, key_pattern)
+
+    if is_damaged != was_damaged:
+        with pytest.raises(coreset.DataLossError, match=f"the stored plan of job_id={source_job_id}"):
+            client.wait_for_job(job_id)
+        job_id = client.submit_job(4, warm_start_job_id=source_job_id)["job_id"]
+    client.wait_for_job(job_id)
+    assert client.fetch_report(job_id)["plan"]["is_inherited"] == (not is_damaged)

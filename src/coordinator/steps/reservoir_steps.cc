@@ -22,6 +22,7 @@ namespace coreset {
 namespace {
 
 constexpr const char* kPlanKey = "plan";
+constexpr const char* kInheritedBlobsKey = "inherited_blobs";
 constexpr std::uint32_t kPlanFormatVersion = 2;
 // A relay that has restarted needs all earlier differences of the centers. Beyond these limits they start from zero
 // again.
@@ -42,6 +43,19 @@ proto::StoredPlan load_plan(const SourceJob& source) {
   auto plan = parse_message<proto::StoredPlan>(blob.value_or(""));
   if (plan.format_version() != kPlanFormatVersion) throw StalePlan("the stored plan is missing or damaged");
   return plan;
+}
+
+// The relays' logs and the checkpoints depend on which of the source's blobs the job has inherited, so a resumed job
+// must inherit the same. Call it once, before the first request to a relay.
+void check_inherited_blobs(JobOperation& operation, const SourceJob& source, const std::string& blob_names) {
+  JobContext& context = operation.dependencies.context;
+  const std::optional<std::string> stored_names = context.load_blob(kInheritedBlobsKey);
+  if (!stored_names) return context.store_blob(kInheritedBlobsKey, blob_names);
+  if (*stored_names == blob_names) return;
+  throw Error(ErrorCode::kDataLoss,
+              "cannot resume job_id={}: the stored plan of job_id={} was damaged or repaired during the job, which can "
+              "now inherit blobs={}, expected {}; submit it again",
+              operation.specification.job_id(), source.coreset_job_id, blob_names, *stored_names);
 }
 
 }  // namespace
@@ -81,6 +95,11 @@ ReservoirOutcome ReservoirSteps::inherit_plan(const SourceJob& source, const Get
         load_plan_header(source, partitions_[region].region).value_or(proto::RegionHeader());
     if (entry.inherited_header().has_plan()) regions_[region]->append_entry(entry, proto::ENTRY_SCOPE_INHERITED);
   });
+  std::string blob_names = kPlanKey;
+  for (const auto [region, header] : std::views::zip(partitions_, inherited_headers_)) {
+    if (header.has_plan()) blob_names += ",header/" + region.region;
+  }
+  check_inherited_blobs(operation_, source, blob_names);
   std::size_t size_bytes = 0;
   for (const proto::EncodedAnchors& differences : earlier.center_differences())
     size_bytes += differences.ByteSizeLong();
@@ -119,6 +138,7 @@ ReservoirOutcome ReservoirSteps::sample_rows(const JobSources& sources, const Ge
   } catch (const StalePlan& stale) {
     reason = stale.reason;
   }
+  if (!origin_.is_inherited()) check_inherited_blobs(operation_, *sources.plan_source, "none");
   return renew_plan(reason, get_initial_centers);
 }
 
