@@ -216,6 +216,35 @@ def test_coreset_holds_epsilon_if_a_new_group_lies_between_the_earlier_and_the_c
         assert abs(compute_coreset_error(np.concatenate(days[2:]), output, centers)) <= 0.01
 
 
+def test_coreset_holds_epsilon_if_the_center_of_a_few_outliers_is_relocated_to_many_rows(tmp_path):
+    """Most outliers leave with the first day, so their center then splits a pair of tight clusters."""
+    random = np.random.default_rng(0)
+    means = random.normal(0, 10, (18, 32))
+    # Splitting the pair gains 0.3% of the cost, and the last 11 outliers then cost 0.1%.
+    pair_offset, outlier_distance = np.sqrt(0.003 * 32), np.sqrt(0.001 * 32 * 6000 * WINDOW_DAY_COUNT / 11)
+    days = []
+    for day in range(WINDOW_DAY_COUNT + 1):
+        broad_rows = random.normal(random.choice(means, 6000))
+        pair_rows = random.normal(0, 0.002, (6000, 32))
+        pair_rows[:, 0] += pair_offset * random.choice([-1, 1], 6000)
+        outlier_count = 200 if day == 0 else int(day < WINDOW_DAY_COUNT)
+        outliers = random.normal(0, 0.3 * outlier_distance / np.sqrt(32), (outlier_count, 32))
+        outliers[:, 1] += outlier_distance
+        days.append(np.concatenate([broad_rows, pair_rows, outliers]).astype(np.float32))
+        (directory := tmp_path / "input" / "region" / "site" / f"day={day:03}").mkdir(parents=True)
+        np.save(directory / "rows.npy", days[-1])
+
+    with start_cluster(tmp_path / "cluster", layout=tmp_path / "input", threads=2):
+        nights, output = Nights(tmp_path), None
+        for first_day in range(2):
+            output = nights.runner.run_night(nights.select_partitions(first_day), output, k=20)
+
+    assert output.report["plan"]["is_inherited"]
+    heaviest_points = output.points[np.argsort(output.weights)[-2:]]
+    centers = np.concatenate([means, heaviest_points])
+    assert abs(compute_coreset_error(np.concatenate(days[1:]), output, centers)) <= 0.01
+
+
 def test_slices_that_lose_a_partition_and_new_plans_reuse_their_rows(nights):
     first = nights.run_night(0, None)
     partitions = nights.select_partitions(0)

@@ -82,7 +82,7 @@ The requests of an operation are polls with a growing timeout. Those of `assign`
 | Centers' cost over the planted centers' | 0.9259 | 0.9260 | 0.9262 | 0.9265 | 0.9266 | 0.9265 |
 | Changed labels | | 0.019% | 0.003% | 0.003% | 0.003% | 0.033% |
 
-The reference is 400,000 independent rows and all 200,000 outliers. The error on the job's centers is ten times larger under an inherited plan, but well within ε. Its cause was not examined.
+The reference is 400,000 independent rows and all 200,000 outliers. The error on the job's centers is ten times larger under an inherited plan, but well within ε. [3262](../../bugs/coreset/3262-outliers-received-a-clusters-weight.md) has the probable cause, which could exceed ε on other centers.
 
 - Every night's weights summed to 30 billion, and its bytes were at most 40% of either budget. Without faults, the reported bytes equaled the kernels' to 0.1%.
 - The exact cost of all 30 billion rows was 0.03% above the sixth job's estimate.
@@ -98,4 +98,4 @@ The reference is 400,000 independent rows and all 200,000 outliers. The error on
   In the last 3.8 s it uses 3.7 of 8 cores, with one thread three quarters busy, so serial work seems to alternate with each batch's search. The region with 40% of the rows ends only 0.7 s earlier. The tail was 3 s; the 10 s of 2240 did not recur, so their cause remains unproven.
 - **`ingest --all-sites` is quadratic in the catalog.** A profile with only 100 million rows, which took 160 s, has 140 CPU s in `check_contents` on one core, 104 of them in decompressing file lists. The one-host benchmark ingests with local commands, and does not show it.
 - **`export-labels` waits for the link.** Every site fetches the job's report: the coordinator sent 85 MB, or 8.5 s on each link. It also logged hundreds of connections that a peer had closed.
-- **A whole ordinary night is `assign`:** 682 of about 760 s, at 215,000 rows a core-second including their generation. Half of the machines end at 392 s; the rest is the tail of slow machines, whose rows cannot move. Its `completed_fraction` was 0.04 after two and after six minutes.
+- **A whole ordinary night is `assign`:** 682 of about 760 s, at 215,000 rows a core-second including their generation. Half of the machines end at 392 s; the rest is the tail of slow machines, whose rows cannot move. Its `completed_fraction` was 0.04 after two and after six minutes: the estimate uses only finished steps, and sites report no progress within `assign`.

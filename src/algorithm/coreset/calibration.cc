@@ -63,6 +63,13 @@ double SampleMoments::compute_mean_distance(std::size_t cluster, std::span<const
   });
 }
 
+double SampleMoments::compute_variance(std::size_t cluster) const {
+  const double weight = weights_[cluster];
+  double variance = costs_[cluster] / weight;
+  for (const double sum : sums_.get_row(cluster)) variance -= (sum / weight) * (sum / weight);
+  return std::max(0.0, variance);
+}
+
 proto::StoredMoments SampleMoments::encode_moments() const {
   Matrix mean_offsets(weights_.size(), sums_.get_dimension());
   for (std::size_t cluster = 0; cluster < weights_.size(); ++cluster) {
@@ -145,15 +152,11 @@ double SampleMoments::compute_scale(const RefinedCenters& target) const {
   double scatter = 0;
   double target_scatter = 0;
   for (std::size_t cluster = 0; cluster < weights_.size(); ++cluster) {
-    const double weight = weights_[cluster];
     const double target_weight = target.weights[cluster];
     const double mean_offset =
         compute_float64_cost(target.means.get_row(cluster), target.partition_centers.get_row(cluster));
     target_scatter += std::max(0.0, target.costs[cluster] - target_weight * mean_offset);
-    if (weight == 0) continue;
-    double variance = costs_[cluster] / weight;
-    for (const double sum : sums_.get_row(cluster)) variance -= (sum / weight) * (sum / weight);
-    scatter += target_weight * std::max(0.0, variance);
+    if (weights_[cluster] != 0) scatter += target_weight * compute_variance(cluster);
   }
   return scatter > 0 ? std::min(std::sqrt(std::max(0.0, target_scatter - rounding_cost_) / scatter), kMaxScale) : 1;
 }

@@ -51,6 +51,8 @@ class SampleMoments {
   [[nodiscard]] std::span<const double> get_costs() const { return costs_; }
   // Returns the squared distance from the cluster's mean to `point`. Requires a positive weight.
   [[nodiscard]] double compute_mean_distance(std::size_t cluster, std::span<const double> point) const;
+  // Returns the mean squared distance from the cluster's rows to their mean. Requires a positive weight.
+  [[nodiscard]] double compute_variance(std::size_t cluster) const;
   // Leaves anchor_weights empty.
   [[nodiscard]] proto::StoredMoments encode_moments() const;
 

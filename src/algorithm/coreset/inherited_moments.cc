@@ -20,6 +20,7 @@ constexpr double kMaxSamplingErrorMultiple = 4;
 // Returns the cost of each of `rows` at `indexes` under `centers`.
 Buffer<float> find_nearest_costs(Float64MatrixView rows, std::span<const std::size_t> indexes,
                                  Float64MatrixView centers) {
+  if (indexes.empty()) return {};
   const Matrix points = convert_matrix<float>(gather_rows<double>(rows, indexes).get_view());
   return CenterIndex(centers, SearchAccuracy::kExact, {.row_count = indexes.size()}).find_nearest(points).costs;
 }
@@ -90,16 +91,19 @@ double measure_partition_drift(const SampleMoments& moments, Float64MatrixView c
     drifts[cluster] = std::max(moments.get_weights()[cluster], get_weight(cluster)) *
                       compute_float64_cost(centers.get_row(cluster), earlier.get_row(cluster));
     if (drifts[cluster] > get_cost(cluster)) far_clusters.push_back(cluster);
-    // Most of the cluster's rows are in other clusters, as after SampleMoments::replace_unused_centers().
-    if (2 * moments.get_weights()[cluster] < get_weight(cluster))
-      drifts[cluster] = std::max(drifts[cluster], get_cost(cluster));
   }
-  if (far_clusters.empty()) return sum_values(drifts);
   for (const auto [cluster, departure_cost, arrival_cost] :
        std::views::zip(far_clusters, find_nearest_costs(earlier, far_clusters, centers),
                        find_nearest_costs(centers, far_clusters, earlier))) {
     drifts[cluster] = std::min(drifts[cluster], get_cost(cluster) + moments.get_weights()[cluster] * departure_cost +
                                                     get_weight(cluster) * arrival_cost);
+  }
+  // If most of a cluster's rows are in other clusters, as after a relocation, calibration gives their weight to the
+  // remaining rows. Those may be a few outliers, whose variance is far above that of the rows they then represent.
+  for (const auto [cluster, weight] : std::views::enumerate(moments.get_weights())) {
+    if (2 * weight >= get_weight(cluster)) continue;
+    const double variance = weight > 0 ? moments.compute_variance(cluster) : 0;
+    drifts[cluster] = std::max({drifts[cluster], get_cost(cluster), get_weight(cluster) * variance});
   }
   return sum_values(drifts);
 }

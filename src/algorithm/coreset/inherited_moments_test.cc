@@ -113,6 +113,14 @@ TEST_F(InheritedMomentsTest, DriftCountsSmallMovesAndTheRowsOfARelocatedCenter) 
   EXPECT_TRUE(std::isinf(measure_drift({0})));
 }
 
+TEST(PartitionDriftTest, DriftCountsTheScatterOfOutliersThatReceiveAnotherClustersWeight) {
+  SampleMoments moments(std::make_shared<Float64Matrix>(make_column<double>({0, 100})));
+  const LabeledRows rows{{make_column<float>({0, 90, 110}), {2e6, 1, 1}}, {{0, 1, 1}, {0, 100, 100}}};
+  moments.add_rows({&rows, 1});
+
+  EXPECT_EQ(measure_partition_drift(moments, make_column<double>({0, 0.5}), std::array{1e6, 1e6}, {}), 1e6 * 100);
+}
+
 TEST_F(InheritedMomentsTest, CentersThatHaveMovedLittleKeepTheirValues) {
   EXPECT_EQ(keep_near_centers(sum_rows(kUnitFactors), make_column<double>({0.5, 105}), 0.01),
             make_column<double>({0, 105}));
