@@ -51,6 +51,7 @@ def test_lost_replacement_of_an_unnamed_partition_is_adopted(deployment):
 
 
 @with_sqlite
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only an object of the replacement repeats its removals")
 def test_adoption_repeats_a_replacement_whose_partition_was_corrected(deployment):
     deployment.back_up_disks("relay", "main")
     deployment.ingest_rows("a", make_rows(20), partition="day", replace=True)

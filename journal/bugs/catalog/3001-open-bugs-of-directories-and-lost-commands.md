@@ -14,4 +14,4 @@ but also every command that reaches its coordinator through a proxy or a tunnel,
 
 Making a purge wait for the directory that an older copy has replaced would leave purges pending after every ordinary restore of a site's backup.
 
-Two others are fixed in [3223](3223-excluded-neighbor-hid-a-lost-return.md) and [3226](3226-lost-replacement-without-an-adopted-object.md).
+Another is fixed in [3223](3223-excluded-neighbor-hid-a-lost-return.md), and one more is open in [3226](3226-lost-replacement-without-an-adopted-object.md).

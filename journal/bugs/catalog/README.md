@@ -302,5 +302,5 @@
 | [3222](3222-changed-steps-were-taken-for-gaps.md) | Open: changed steps and half-years are taken for gaps |
 | [3223](3223-excluded-neighbor-hid-a-lost-return.md) | An excluded neighbor hid a site's lost return |
 | [3224](3224-before-dropped-january-of-one-command.md) | `--before` dropped the newest days of names without a year |
-| [3226](3226-lost-replacement-without-an-adopted-object.md) | A lost replacement without an adopted object removed nothing |
+| [3226](3226-lost-replacement-without-an-adopted-object.md) | Open: a lost replacement without an adopted object removes nothing |
 | [3103](3103-power-loss-restored-a-relays-unlinked-rows.md) | A power loss restored rows that a relay had written after confirming their purge |

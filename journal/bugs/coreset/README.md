@@ -25,3 +25,4 @@
 | [2411](2411-depleted-cell-rescaled-a-distant-group.md) | A depleted cell's factor doubled the weight of a new distant group |
 | [2413](2413-anchor-factor-inflated-a-new-group.md) | An anchor's factor quadrupled a new distant group |
 | [2414](2414-region-with-small-share-moved-a-segment.md) | A region with a small share of a segment moved that segment |
+| [3262](3262-outliers-received-a-clusters-weight.md) | A few outliers received a whole cluster's weight |

@@ -47,3 +47,4 @@
 | [2805](2805-estimate-had-no-seed.md) | `coreset estimate` could not be given a job's seed |
 | [2939](2939-links-led-out-of-the-roots.md) | Links led out of `input_roots` and `output_roots` |
 | [3042](3042-summary-above-a-root-was-ignored.md) | An operation ingested stale parts below a root per site |
+| [3260](3260-damaged-part-was-reported-as-unavailable.md) | A damaged part was reported as unavailable |

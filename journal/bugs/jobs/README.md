@@ -62,3 +62,4 @@
 | [3043](3043-series-key-conflicted-after-the-upgrade.md) | A keyed series job with regions conflicted after the upgrade |
 | [3044](3044-recluster-job-inherited-no-pin-after-a-retirement.md) | A recluster job inherited no pin after a retirement |
 | [3045](3045-recluster-job-exceeded-its-budget.md) | A recluster job exceeded its budget of 0 bytes |
+| [3261](3261-resumed-job-met-a-damaged-plan.md) | A resumed job met a damaged plan |

@@ -21,3 +21,4 @@
 | [2021](2021-totals-per-cell-and-anchor.md) | Totals per cell and anchor | |
 | [2180](2180-first-night-idle-links.md) | What keeps a first night's links idle | |
 | [2410](2410-validity-of-an-inherited-plan.md) | One rule decides whether an inherited plan is kept |
+| [3140](3140-provisional-coreset.md) | Rows on the link before the reservoir is complete | |

@@ -21,3 +21,4 @@
 | [2081](2081-series-after-a-purge.md) | A series after a purge | |
 | [2082](2082-years-of-use.md) | Years of use | |
 | [2473](2473-ends-of-jobs-in-the-log.md) | The log has each end of a job without a result |
+| [3160](3160-round-trips-before-the-first-part.md) | The round trips before an ordinary night's first part | |

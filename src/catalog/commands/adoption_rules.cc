@@ -42,7 +42,7 @@ proto::Command resolve_adoption(const CommandInput& input) {
 }
 
 void check_adoption(const CommandInput& input, const CommandDifference& difference) {
-  if (!input.command.is_adoption() || input.command.has_if_version() || input.command.puts().empty()) return;
+  if (!input.command.is_adoption() || input.command.has_if_version()) return;
   for (const PartitionState* removed : difference.removed_partitions) {
     if (is_known_to_holder(input, *removed) || removed->copies.empty() || removed->description.row_count() == 0)
       continue;

@@ -40,10 +40,8 @@ void validate_request(const proto::CatalogRequest& request) {
                  command.puts_size());
   check_argument(!command.has_table() || (command.is_replacement() && !command.table().table_id().empty()),
                  "a command has a table, expected a replacement with a table_id");
-  const bool has_adoption_put_count = command.puts_size() == 1 || (command.puts().empty() && command.is_replacement());
-  check_argument(!command.is_adoption() || (has_adoption_put_count && command.operation_id().empty()),
-                 "an adoption has put_count={}, expected 1, or 0 in a replacement, and no operation_id",
-                 command.puts_size());
+  check_argument(!command.is_adoption() || (command.puts_size() == 1 && command.operation_id().empty()),
+                 "an adoption has put_count={}, expected 1 and no operation_id", command.puts_size());
   check_argument(command.schema().id_type() <= 2, "id_type={}, expected at most 2", command.schema().id_type());
   boost::unordered_flat_set<ObjectId> unused_objects(request.listing().object_ids().begin(),
                                                      request.listing().object_ids().end());

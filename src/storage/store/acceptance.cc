@@ -138,31 +138,19 @@ class Adopter {
     }
   }
 
-  // Repeats the removals of the disk's last replacement, if the log has lost it and none of `adopted` will repeat them.
-  proto::CommandOutcome repeat_lost_removals(std::span<const proto::ObjectHeader* const> adopted) {
-    const auto is_in_replacement = [&](const proto::ObjectHeader* header) {
-      return header->is_replacement() &&
-             std::ranges::contains(last_replacement_.object_ids(), header->entry().file_id());
-    };
-    if (site_version_ == 0 || site_version_ >= last_replacement_.version() ||
-        std::ranges::any_of(adopted, is_in_replacement)) {
-      return {};
-    }
-    proto::Command command = make_adoption();
-    command.set_is_replacement(true);
-    *command.mutable_adoption()->mutable_replacement_name_checksums() = last_replacement_.name_checksums();
-    return commit_adoption(command);
-  }
-
   // Returns the outcome. If that has a required_name, nothing was changed.
   proto::CommandOutcome try_adopt(const proto::ObjectHeader& header) {
     const proto::PartitionEntry& entry = header.entry();
-    proto::Command command = make_adoption();
+    proto::Command command = make_command(dataset_.get_context().runtime, base_index_, "", if_version_);
+    command.set_is_adoption(true);
     command.set_is_replacement(header.is_replacement());
     command.set_is_append(is_append_name(entry.name()) && !header.is_replacement());
+    command.set_allows_empty_replacement(true);
     proto::Adoption& adoption = *command.mutable_adoption();
     adoption.set_key_checksum(header.key_checksum());
     adoption.set_may_be_replacement(!header.has_is_replacement());
+    adoption.mutable_kept_object_ids()->Assign(kept_ids_.begin(), kept_ids_.end());
+    adoption.mutable_removed_object_ids()->Assign(removed_ids_.begin(), removed_ids_.end());
     // A replacement with another object may precede the commits that the log has lost.
     if (std::ranges::contains(last_replacement_.object_ids(), entry.file_id()))
       *adoption.mutable_replacement_name_checksums() = last_replacement_.name_checksums();
@@ -174,8 +162,16 @@ class Adopter {
     put.set_has_origin(!entry.layout().origin().empty());
 
     withheld_ids_.erase(entry.file_id());
-    proto::CommandOutcome outcome = commit_adoption(command);
-    if (!outcome.required_name().empty()) withheld_ids_.insert(entry.file_id());
+    dataset_.accept_divergence(withheld_ids_);
+    proto::CommandOutcome outcome = dataset_.commit_command(command).outcome;
+    if (!outcome.required_name().empty()) {
+      withheld_ids_.insert(entry.file_id());
+      return outcome;
+    }
+    base_index_ = dataset_.get_reply().position().index();
+    // The operator's version also covers the adoptions that follow it without a gap.
+    if (if_version_ == site_version_ && outcome.version() == site_version_ + 1) if_version_ = outcome.version();
+    site_version_ = outcome.version();
     return outcome;
   }
 
@@ -190,26 +186,6 @@ class Adopter {
   }
 
  private:
-  [[nodiscard]] proto::Command make_adoption() const {
-    proto::Command command = make_command(dataset_.get_context().runtime, base_index_, "", if_version_);
-    command.set_is_adoption(true);
-    command.set_allows_empty_replacement(true);
-    command.mutable_adoption()->mutable_kept_object_ids()->Assign(kept_ids_.begin(), kept_ids_.end());
-    command.mutable_adoption()->mutable_removed_object_ids()->Assign(removed_ids_.begin(), removed_ids_.end());
-    return command;
-  }
-
-  proto::CommandOutcome commit_adoption(const proto::Command& command) {
-    dataset_.accept_divergence(withheld_ids_);
-    proto::CommandOutcome outcome = dataset_.commit_command(command).outcome;
-    if (!outcome.required_name().empty()) return outcome;
-    base_index_ = dataset_.get_reply().position().index();
-    // The operator's version also covers the adoptions that follow it without a gap.
-    if (if_version_ == site_version_ && outcome.version() == site_version_ + 1) if_version_ = outcome.version();
-    site_version_ = outcome.version();
-    return outcome;
-  }
-
   LockedDataset& dataset_;
   std::uint64_t base_index_;
   std::uint64_t site_version_;
@@ -246,9 +222,6 @@ AcceptanceReport run_acceptance(const AcceptanceRequest& request, LockedDataset&
     return std::pair(!header->is_replacement(), is_append_name(header->entry().name()));
   });
   Adopter adopter(dataset, objects, view_objects, reply, request.if_version);
-  // An operator who discards an object may not want its command either.
-  if (request.default_decision == ObjectDecision::kAdopt && request.discarded_object_ids.empty())
-    report.outcome = adopter.repeat_lost_removals(adopted);
   // These follow the others, so that none takes a name under which the disk has other rows.
   std::vector<const proto::ObjectHeader*> renamed;
   for (const proto::ObjectHeader* header : adopted) {

@@ -148,33 +148,6 @@ TEST_F(AcceptanceTest, SuccessiveReplacementsRemoveThePartitionsThatTheLastOneOm
   EXPECT_THAT(read_ids(), ElementsAre("y", "z"));
 }
 
-TEST_F(AcceptanceTest, ReplacementThatAddedNothingIsRepeatedOnlyByAnAdoptionOfAll) {
-  for (const bool is_adopted : {true, false}) {
-    DivergedSite site;
-    site.ingest_partitions({make_day("1", "x"), make_day("2", "y")});
-    site.mark_log();
-    site.ingest_partitions({make_day("2", "y")}, {.should_replace = true});
-    site.lose_log();
-    const auto outcome = site.accept_disk(is_adopted ? kAdoptAll : AcceptanceRequest()).outcome;
-    EXPECT_EQ(list_names(outcome.removed_partitions()).size(), is_adopted ? 1 : 0);
-    EXPECT_TRUE(site.has_stored_bytes("y"));
-  }
-}
-
-TEST_F(AcceptanceTest, ReplacementThatTheLogHasKeptRemovesNoLaterPartition) {
-  ingest_partitions({make_day("1", "x")}, {.should_replace = true});
-  const std::vector<std::filesystem::path> kept_paths = find_files("data-");
-  for (DivergedSite* holder : {static_cast<DivergedSite*>(this), &replica_}) holder->ingest_shopper("later", "2");
-  mark_log();
-  for (const std::filesystem::path& path : find_files("data-")) {
-    if (!std::ranges::contains(kept_paths, path)) disk.remove_file(path);
-  }
-  ingest_shopper("z", "3");
-  collect_garbage();
-  lose_log();
-  EXPECT_THAT(list_names(accept_disk(kAdoptAll).outcome.removed_partitions()), ElementsAre());
-}
-
 TEST_F(AcceptanceTest, AppendIsAdoptedAfterALostDrop) {
   ingest_shopper("dropped", "1");
   mark_log();

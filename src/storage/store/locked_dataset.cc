@@ -34,9 +34,8 @@ void report_lost_objects(const StoreContext& context, const proto::CatalogReply&
   if (request.has_listing()) catalog.send_request(request);
 }
 
-proto::ReplacementRecord make_replacement_record(const proto::Command& command, std::uint64_t version) {
+proto::ReplacementRecord make_replacement_record(const proto::Command& command) {
   proto::ReplacementRecord record;
-  record.set_version(version);
   for (const proto::PartitionPut& put : command.puts()) {
     record.add_object_ids(put.object_id());
     record.add_name_checksums(compute_checksum(put.partition().name()));
@@ -288,7 +287,7 @@ CommitReport LockedDataset::commit_command(const proto::Command& command) {
   CommitReport report = make_commit_report(reply);
   if (command.is_replacement() && !command.is_adoption() &&
       (!report.outcome.added_partitions().empty() || !report.outcome.removed_partitions().empty()))
-    last_replacement_ = make_replacement_record(command, report.outcome.version());
+    last_replacement_ = make_replacement_record(command);
   if (report.outcome.required_name().empty()) apply_reply(std::move(reply), false);
   return report;
 }
