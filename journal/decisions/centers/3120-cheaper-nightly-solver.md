@@ -1,4 +1,4 @@
-# The cold solver at half the cost
+# A cheaper cold solver for nightly jobs
 
 ## Problem
 
@@ -59,6 +59,10 @@ With three seeds that were not used for tuning the repulsion, the cost is -0.02%
 with k = 576 to 3,000, it is -0.01% on average, in 0.73 of the time. The highest are +0.39% on four one-hot fields, whose seeds differ by
 0.5%, and +0.11% on unequal radii. On 16 rotated fields at k = 600 the growth trial fails for three seeds in eight, as before, and those
 runs now end 0.25% higher. Nine inputs with k = 50 to 400 take 0.67 to 1.06 of the time.
+
+The gain is much smaller on the input of `bench/solver --rows 530000`, which has float32 `nightly` rows without outliers, and random weights.
+On an idle host, the medians of three alternating runs, with reading the input, fell from 3.68 to 3.03 s on 8 threads (27.6 to 22.5 CPU s),
+and from 1.90 to 1.71 s on 32 (50.9 to 44.5 CPU s). That run was not profiled, and the recorded inputs were not timed on an idle host.
 
 ## Open
 
