@@ -1,11 +1,14 @@
 """Commands whose commits every replica of the log has lost, while the site's disk has their rows."""
 
+import re
 import shutil
 
 import pytest
 from blocked_jobs import wait_for_end_or_blocking_reason
 from fleet import make_rows
 from restorable_deployment import with_sqlite
+
+from harness.product import CommandError
 
 
 def count_catalog_rows(deployment, site):
@@ -59,6 +62,31 @@ def test_adoption_repeats_a_replacement_whose_partition_was_corrected(deployment
     deployment.restore_disks("relay", "main")
     deployment.run_site_command("site-accept", "a", adopt="all")
     assert count_catalog_rows(deployment, "a") == 30
+
+
+@with_sqlite
+@pytest.mark.parametrize("is_site_accepted_first", [True, False])
+def test_adopted_replacement_of_a_replica_keeps_a_partition_that_the_site_ingested_again(
+    deployment, is_site_accepted_first
+):
+    for node in ("a", "b"):
+        deployment.ingest_with_token(node, 10, partition="day1", replica_of="a", replace=True)
+    deployment.back_up_disks("relay", "main")
+    for node in ("b", "a"):
+        deployment.ingest_with_token(node, 30, partition="day2", replica_of="a", replace=True, key="replacement")
+    deployment.ingest_with_token("a", 10, partition="day1", key="return")
+    deployment.restore_disks("relay", "main")
+    if is_site_accepted_first:
+        deployment.run_site_command("site-accept", "a", adopt="all")
+        with pytest.raises(CommandError, match=re.escape('partitions=["day1"]') + ".*--if-version"):
+            deployment.run_site_command("site-accept", "b", replica_of="a", adopt="all")
+        deployment.run_site_command("site-accept", "b", replica_of="a", discard="all")
+    else:
+        deployment.run_site_command("site-accept", "b", replica_of="a", adopt="all")
+        deployment.run_site_command("site-accept", "a", adopt="all")
+    partitions = deployment.create_client().list_partitions()[0]["partitions"]
+    assert {entry["name"] for entry in partitions} == {"day1", "day2"}
+    assert deployment.run_job(excluded_sites=["b"])["result"]["point_count"] == 40
 
 
 @with_sqlite

@@ -171,6 +171,32 @@ TEST_F(AcceptanceTest, LaterRowsOfAnotherHolderAreReplacedOnlyWithAVersion) {
   EXPECT_THAT(read_ids(), UnorderedElementsAre("x", "y"));
 }
 
+TEST_F(AcceptanceTest, PartitionThatAnotherHolderHasAdoptedIsRemovedOnlyWithAVersion) {
+  replica_.ingest_shopper("returned", "1");
+  mark_log();
+  replica_.ingest_partitions({make_day("2", "new")}, {.should_replace = true});
+  ingest_shopper("returned", "1", {.key = "return"});
+  lose_log();
+  accept_disk(kAdoptAll);
+  EXPECT_ERROR(replica_.accept_disk(kAdoptAll), ErrorCode::kConflict, "--if-version 1");
+  collect_garbage();
+  EXPECT_THAT(read_ids(), ElementsAre("returned"));
+  replica_.accept_disk({.default_decision = ObjectDecision::kAdopt, .if_version = 1});
+  EXPECT_THAT(replica_.read_ids(), ElementsAre("new"));
+}
+
+TEST_F(AcceptanceTest, CopyOfAnotherHolderRequiresAVersionOnlyIfItFollowsTheOwnCopy) {
+  replica_.ingest_shopper("x", "1");
+  ingest_partitions({make_day("1", "x"), make_day("2", "y")});
+  replica_.ingest_shopper("y", "2");
+  mark_log();
+  ingest_partitions({make_day("3", "z")}, {.should_replace = true});
+  lose_log();
+  EXPECT_ERROR(accept_disk(kAdoptAll), ErrorCode::kConflict, R"(partitions=["2"])");
+  accept_disk({.default_decision = ObjectDecision::kAdopt, .if_version = 2});
+  EXPECT_THAT(read_ids(), ElementsAre("z"));
+}
+
 TEST_F(AcceptanceTest, SameRequestCompletesAfterACrashAtAnyMutation) {
   for (const bool names_objects : {false, true}) {
     for (std::size_t fault_index = 0;; ++fault_index) {
