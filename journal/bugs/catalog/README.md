@@ -304,3 +304,4 @@
 | [3224](3224-before-dropped-january-of-one-command.md) | `--before` dropped the newest days of names without a year |
 | [3226](3226-lost-replacement-without-an-adopted-object.md) | Open: a lost replacement without an adopted object removes nothing |
 | [3103](3103-power-loss-restored-a-relays-unlinked-rows.md) | A power loss restored rows that a relay had written after confirming their purge |
+| [3280](3280-adoption-removed-a-partition-that-another-holder-had-adopted.md) | Adoption removed a partition that another holder had adopted |

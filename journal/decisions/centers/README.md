@@ -32,4 +32,4 @@
 | [2080](2080-nested-segments.md) | Nested segments | |
 | [2161](2161-work-before-the-parts-arrive.md) | More of an ordinary night runs before its parts arrive | |
 | [3250](3250-overlapping-the-solution-from-scratch.md) | Overlapping the solution from scratch | |
-| [3120](3120-solver-at-half-the-cost.md) | The cold solver at half the cost | |
+| [3120](3120-cheaper-nightly-solver.md) | A cheaper cold solver for nightly jobs | |
