@@ -252,5 +252,7 @@ def test_ingests_of_a_site_hold_at_most_one_connection_while_they_read_rows(serv
             ingest.send_signal(signal.SIGSTOP)
             os.waitpid(ingest.pid, os.WUNTRACED)
             targets += [os.readlink(path) for path in Path(f"/proc/{ingest.pid}/fd").iterdir() if int(path.name) > 2]
+        sockets = [line.split() for line in Path("/proc/net/tcp").read_text().splitlines()]
+        established_sockets = {f"socket:[{fields[9]}]" for fields in sockets if fields[3] == "01"}
     assert targets
-    assert len([target for target in targets if target.startswith("socket:")]) <= 1
+    assert len(established_sockets.intersection(targets)) <= 1

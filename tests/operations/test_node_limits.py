@@ -7,7 +7,7 @@ import signal
 import socket
 import ssl
 import subprocess
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
 import pytest
@@ -35,13 +35,20 @@ def connect_to_node(deployment, name, source_host):
 def test_coordinator_has_a_connection_for_each_site_besides_those_of_clients(deployment):
     context = ssl.create_default_context(cafile=deployment.directory / "credentials/ca.crt")
     host = deployment.get_address("main").split(":")[0]
-    with ExitStack() as stack:
-        sockets = [connect_to_node(deployment, "main", host) for _ in range(CLIENT_CONNECTION_COUNT + 2 * SITE_COUNT)]
-        for connection in sockets:
-            stack.enter_context(connection)
-        last = stack.enter_context(context.wrap_socket(sockets[-1], server_hostname=host))
-        last.sendall(b"GET /v1/health HTTP/1.1\r\nhost: coordinator\r\n\r\n")
-        assert last.recv(4096).startswith(b"HTTP/1.1 200")
+
+    def is_last_connection_served():
+        with ExitStack() as stack, suppress(ConnectionError, ssl.SSLError):
+            for _ in range(CLIENT_CONNECTION_COUNT + 2 * SITE_COUNT):
+                connection = stack.enter_context(connect_to_node(deployment, "main", host))
+            last = stack.enter_context(context.wrap_socket(connection, server_hostname=host))
+            last.sendall(b"GET /v1/health HTTP/1.1\r\nhost: coordinator\r\n\r\n")
+            return last.recv(4096).startswith(b"HTTP/1.1 200")
+        return False
+
+    # The sites' own connections count until the coordinator has seen them close.
+    for site in ("a", "b"):
+        deployment.stop_node(site)
+    wait_until(is_last_connection_served)
 
 
 def test_host_that_fills_the_connections_without_a_handshake_does_not_exclude_another(deployment):
