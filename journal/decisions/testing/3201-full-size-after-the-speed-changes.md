@@ -90,7 +90,7 @@ The columns are those of 3200.
 | Centers' cost over the planted centers' | 0.9262 (0.9259) | 0.9263 (0.9260) | 0.9265 (0.9262) | 0.9268 (0.9265) | 0.9269 (0.9266) | 0.9266 (0.9265) |
 | Changed labels | | 0.054% (0.019%) | 0.042% (0.003%) | 0.015% (0.003%) | 0.009% (0.003%) | 0.066% (0.033%) |
 
-- The solver's centers have changed too, so the run does not prove that the fix of 3262 is what removed the error.
+- The drift stayed at 0.12 to 0.21% of the cost, below its limit of 0.625%, so the fix of 3262 never took effect. The error probably vanished because the new solver's centers differ. The run neither confirms nor refutes that cause.
 - Every night's weights summed to 30 billion, and its job's bytes were at most 40% of either budget. Without faults, the reported bytes equaled the kernels' to 0.1%.
 - The row counts of `export-labels` and of the 800 Parquet footers agreed every night, and equaled the ingested rows where one day was new.
 - The power losses hit the outlier site's machine during `pin`, its region's relay during `sample`, and the coordinator 14.5 s after the start. A rerun without faults gave the same digest.
