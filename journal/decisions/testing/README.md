@@ -28,3 +28,4 @@
 | [2380](2380-histories-of-fleet-commands.md) | Histories of fleet commands, series and copies | |
 | [2801](2801-sites-api-traffic-on-the-emulated-links.md) | The sites' API traffic crosses the emulated links |
 | [3200](3200-whole-nights-at-full-size.md) | Whole nights at 30 billion rows, in uneven regions | |
+| [3201](3201-full-size-after-the-speed-changes.md) | Whole nights at 30 billion rows, after the speed changes | |
