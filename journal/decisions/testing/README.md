@@ -29,3 +29,4 @@
 | [2801](2801-sites-api-traffic-on-the-emulated-links.md) | The sites' API traffic crosses the emulated links |
 | [3200](3200-whole-nights-at-full-size.md) | Whole nights at 30 billion rows, in uneven regions | |
 | [3201](3201-full-size-after-the-speed-changes.md) | Whole nights at 30 billion rows, after the speed changes | |
+| [3252](3252-speed-targets-on-one-host.md) | The speed targets on one host, and what stands in the way | |
