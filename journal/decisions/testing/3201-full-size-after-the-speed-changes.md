@@ -5,7 +5,8 @@ The changes that followed [3200](3200-whole-nights-at-full-size.md) were measure
 1. What do they gain at full size, and where does the time of a night's five commands go now?
 2. Do the checks of 3200 still pass, and has the fix of 3262 removed the cost error of -1.1% under an inherited plan?
 
-**All checks pass, and the cost error is gone. `export-labels` and `drop-partition` take a third of the time, but the jobs and `assign` took longer.** The machines were slower, so this run neither shows a gain for the job nor excludes a loss.
+**All checks pass, and the cost error is gone. `export-labels` and `drop-partition` take a third of the time, but the jobs and `assign` took longer, on slower machines.**
+With [both commits on the same machines](#both-commits-on-the-same-machines), **the new job is faster: by 9% on the first night, and by 19% on an ordinary one.**
 
 ## Method
 
@@ -24,7 +25,7 @@ The slowest needed 2.2 and 2.9 times the median. To separate the code from the m
 | `assign --compare-with`, s | 3.0 | 2.5 |
 | Its sites' CPU, s | 5.5 | 5.9 |
 
-So most of the slowdown of `assign` is the machines'. The job is faster at this size, but its coordinator does under a third of the work that it does at full size.
+So most of the slowdown of `assign` is the machines'. The last section compares the jobs at full size.
 
 ## Time beside the limit
 
@@ -98,10 +99,44 @@ The columns are those of 3200.
 
 ## What stands in the way
 
-- **The solution from scratch is 13 of an ordinary night's 22 s, and no longer fills the cores.** It used 5.2 of 8, against 7.7 in 3200, and the busiest thread worked for 10.7 of 13.5 s.
-  The three scan kernels took 32 CPU s on the third night, against 12.5. Whether they ran slower or more often is not known. The next measurement is both solvers on this job's input, on one machine.
+- **On this run's coordinator, the solution from scratch was 13 of an ordinary night's 22 s, and did not fill the cores.** It used 5.2 of 8, against 7.7 in 3200, and the busiest thread worked for 10.7 of 13.5 s.
+  The three scan kernels took 32 CPU s on the third night, against 12.5. On the machines of the last section, the same jobs needed 55% of the CPU time, and `calibrate` half the time of the old commit's. Why this machine was so slow is not known.
 - **Three rounds of `refine` follow it, for 4.2 s,** with idle cores and links at 2%.
-- **On the first night, all links wait for the slowest relay's anchors.** The outlier region's took 8.0 s, and the others' 2.0 to 3.3 s. So the provisional rows of 3140 started at 12.9 s, later than the final rows of 3200.
+- **On the first night, all links wait for the slowest relay's anchors.** The outlier region's took 8.0 s, and the others' 2.0 to 3.3 s. So the provisional rows of 3140 started at 12.9 s, later than the final rows of 3200. On the same machines, they start 3 to 4 s before the old commit's rows.
   That relay spent 3 s on under one core, with zeroing pages as the largest item, and then 26 CPU s, half of them in `rank_tile` and `estimate_int8_tile`. Its link then needs 32 s, and 6.9 s of the job follow the last part.
 - **One slow machine sets the time of `ingest` and `assign`,** since its rows cannot move. The tail after 90% of the machines is 51 of 124 s and 44 of 82 s. The catalog no longer delays `ingest`.
 - **`export-labels` mostly waits:** its sites compute for 1.4 of 5.7 s. The median machine ends at 2.8 s in the coordinator's region, and at 4.0 to 4.3 s in the others.
+
+## Both commits on the same machines
+
+Is the job of `1b64fea7` slower or faster than that of `bc541f53` at full size, on the same machines?
+
+**It is faster.** A third set of 105 machines ingested 31 days once, with `1b64fea7`, and then ran only jobs, for 99 core-hours in all. The page caches were dropped before each job.
+
+The commits share the row cache: a first night of `bc541f53` after one of `1b64fea7` reused 99% of its rows, sent 25 MB and took 31.2 s. That job is left out, and whole series alternated instead of single nights.
+Before each series, all jobs were deleted, the relays' slices removed and all nodes restarted. The order was new (first night only), old, new, old. Steps are given as start to end, or as the range of their ends.
+
+| | `bc541f53` | `1b64fea7` |
+|---|---|---|
+| **First night**, job, s | 47.3 (and 53.4, see below) | 43.9, 41.9 |
+| `sample` ends, s | 12.5 | 14.7, 12.1 |
+| `coreset`, s | 12.9 to 47.0 | 9.7 to 43.5, 8.4 to 41.6 |
+| `solve`, `refine`, `calibrate` end, s | 31.1, 40.7, 47.1 | 31.1, 42.4, 43.7 and 29.8, 40.4, 41.7 |
+| Coordinator's CPU, s | 67 (73) | 59, 57 |
+| Between regions, MB | 143.6 | 144.4 |
+| Estimated cost, 10^12 | 17.318 | 17.322 |
+| **Nights 2 to 4**, job, s | 15.8, 15.8, 16.0 and 14.9, 13.6, 14.6 | 11.7, 12.2, 12.7 |
+| `sample` ends, s | 1.7 to 2.3 | 1.4 to 2.2 |
+| `coreset` ends, s | 4.1 to 5.2 | 2.9 to 3.4 |
+| `solve` ends, s | 3.3 to 4.6 | 2.8 to 3.0 |
+| `calibrate` ends, s | 13.4 to 15.8 | 7.5 to 8.0 |
+| `refine` ends, s | 13.4 to 15.7 | 11.5 to 12.5 |
+| Coordinator's CPU, s | 56 to 69 | 45 to 50 |
+| Between regions, MB | 12.6 | 11.0 to 11.1 |
+| Estimated cost, 10^12 | 17.320, 17.319, 17.327 | 17.325, 17.324, 17.332 |
+
+- Every job's weights summed to 30 billion, and repeated jobs had equal digests. The new commit's estimated cost is 0.02 to 0.03% higher every night.
+- In the first night of 53.4 s, a call to one relay made no progress for 10 s and timed out, with no fault injected. The cause was not investigated, and the gain of 9% leaves that job out.
+- The new commit's second night has the digest of the one above, which took 21.4 s there and 11.7 s here. So times from different machines are not comparable. The old commit never ran at full size on the slow machines, so its time there is unknown.
+- The two old series differ by 10% on ordinary nights, and the new one ran once. Its slowest night is still 0.9 s faster than the fastest old one.
+- `refine` now ends 4.0 to 4.5 s after `calibrate`, which is a third of an ordinary night.
